@@ -278,6 +278,7 @@ TEST_F(Restores, TheTimeSinceTheBackupIsNotTakenForAReturnOfTheClocks) {
   const Held held = hold(1, {0, 1});
   checkpoint();
   restore();
+  hold(2, {1, 1});  // Holds age from the first write.
   wait(kDayMs);
   EXPECT_EQ(status(ReadHold{held.hold}), Status::kExpired);
 }

@@ -115,8 +115,9 @@ void Event::show_withheld(UnixMs time, const api::Places& freed, ChannelId origi
   if (count_of(withheld) > 0) commit(time, record::Shown{std::move(withheld), true});
 }
 
-void Event::leap(UnixMs now) {
-  numbering_.leap({state_.holds().issued(), state_.orders().count(), journal_.cursor()}, now);
+void Event::leap(UnixMs now, uint64_t offset) {
+  numbering_.leap({state_.holds().issued(), state_.orders().count(), journal_.cursor()}, now,
+                  offset);
   save_leaps();
 }
 

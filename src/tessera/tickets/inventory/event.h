@@ -45,8 +45,9 @@ class alignas(kCacheLineBytes) Event {
   [[nodiscard]] api::OrderId id_of(OrderNumber order) const {
     return numbering_.number_of(Numbering::kOrders, order);
   }
-  // From here on it gives out none of the numbers that a restore may have lost.
-  void leap(UnixMs now);
+  // From here on it gives out none of the numbers that a restore may have lost. `offset` sets
+  // leaps of one time apart.
+  void leap(UnixMs now, uint64_t offset = 0);
   // The same for revisions. Only a write begins one, so they need not leap before the first.
   void leap_revisions(UnixMs now);
   [[nodiscard]] const Numbering& revision_numbering() const { return venue_->revision_numbering; }

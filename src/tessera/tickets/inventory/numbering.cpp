@@ -20,12 +20,12 @@ uint64_t leap_from(uint64_t highest, UnixMs now, uint64_t per_ms) {
   return by_clock > highest ? by_clock : highest + (kDayMs + now % kDayMs) * per_ms;
 }
 
-void Numbering::leap(const Counts& counts, UnixMs now) {
+void Numbering::leap(const Counts& counts, UnixMs now, uint64_t offset) {
   uint64_t highest = leaps_.empty() ? 0 : leaps_.back().base;
   for (const Series series : {kHolds, kOrders, kChanges}) {
     highest = std::max(highest, number_of(series, counts[series]));
   }
-  leaps_.push_back({counts, leap_from(highest, now, kEventLeapPerMs)});
+  leaps_.push_back({counts, leap_from(highest, now, kEventLeapPerMs) + offset});
 }
 
 uint64_t Numbering::leapt_number_of(Series series, uint64_t count) const {

@@ -39,7 +39,7 @@ class Numbering {
   explicit Numbering(std::vector<Leap> leaps) : leaps_(std::move(leaps)) {}
 
   [[nodiscard]] const std::vector<Leap>& leaps() const { return leaps_; }
-  void leap(const Counts& counts, UnixMs now);
+  void leap(const Counts& counts, UnixMs now, uint64_t offset = 0);
 
   [[nodiscard]] uint64_t number_of(Series series, uint64_t count) const {
     return leaps_.empty() ? count : leapt_number_of(series, count);

@@ -150,7 +150,7 @@ MoveProblem Arrivals::unpack(api::EventId event, Residence& residence, ByteView 
     if (!reader.get(item)) return MoveProblem::kMismatch;
     if (const auto* complete = std::get_if<tenants::Complete>(&item))
       return start(event, residence, *complete, stamp);
-    if (std::holds_alternative<tenants::Whole>(item)) holdings_.group.leap_if_restored();
+    if (std::holds_alternative<tenants::Whole>(item)) holdings_.group.note_arrival();
     if (tenants::Chore chore = tenant.receive(item)) chores_.push_back(std::move(chore));
   }
   // A first read sorts all recent writes. Left until the event starts, that could be millions.

@@ -8,6 +8,16 @@
 #include "tessera/tickets/service/key_check.h"
 
 namespace tessera::service {
+namespace {
+
+// A backup finds the log's own index by locating the group itself.
+bool asks_for_index(const Request& request) {
+  if (!api::is_group_scope(request.scope)) return false;
+  const auto command = decode<api::Command>(request.command);
+  return command && std::holds_alternative<api::Locate>(*command);
+}
+
+}  // namespace
 
 // Everything that an install replaces.
 struct TicketService::Parts {
@@ -87,8 +97,8 @@ void TicketService::write(const Request& logged, Stamp stamp, AnswerSink& sink) 
 }
 
 void TicketService::read(const Request& logged, Stamp stamp, AnswerSink& sink) {
-  // A backup finds the log's own index by a read of the group.
-  if (!api::is_group_scope(logged.scope)) stamp.position += parts_->group.position_lead();
+  if (const Position lead = parts_->group.position_lead(); lead > 0 && !asks_for_index(logged))
+    stamp.position += lead;
   parts_->custody.read(parts_->as_read(logged), stamp, sink);
 }
 
@@ -103,7 +113,7 @@ Checksum TicketService::sample_state() {
   return {outcomes.value + (event != nullptr ? event->digest_of_seats().value : 0)};
 }
 
-bool TicketService::awaits_time() { return parts_->group.tenants().has_live_holds(); }
+bool TicketService::awaits_time() { return parts_->group.ages_holds(); }
 
 bool TicketService::take_erasures() {
   Parts& parts = *parts_;
@@ -127,9 +137,9 @@ bool TicketService::install(const Snapshot& snapshot) {
 
 moves::Custody& TicketService::custody() { return parts_->custody; }
 
-uint64_t TicketService::note_restore(UnixMs now, uint64_t newest_event) {
+uint64_t TicketService::note_restore(UnixMs clock, uint64_t newest_event) {
   const uint64_t own_lead = parts_->group.position_lead() / position_of(Index{1}, 0);
-  parts_->group.note_restore(now, newest_event);
+  parts_->group.note_restore(clock, newest_event);
   return own_lead + parts_->custody.note_restore();
 }
 

@@ -53,7 +53,7 @@ class TicketService final : public Service {
   [[nodiscard]] moves::Custody& custody();
 
   // As in tenants::Group and moves::Custody. A checkpoint must follow.
-  uint64_t note_restore(UnixMs now, uint64_t newest_event);
+  uint64_t note_restore(UnixMs clock, uint64_t newest_event);
   [[nodiscard]] uint64_t newest_event() const;
   [[nodiscard]] bool gap_takes_lost_cursor() const;
 

@@ -1,5 +1,6 @@
 #include "tessera/tickets/tenants/group.h"
 
+#include <bit>
 #include <numeric>
 
 namespace tessera::tenants {
@@ -12,6 +13,16 @@ using inventory::Numbering;
 
 // By then the clock has passed whatever expiries have added to the last leap.
 constexpr uint64_t kLeastLeapGapMs = 1000;
+
+// A restore counts as made within half a second of its backup, so that the replicas' clocks have
+// passed that time when they start. A later `clock` still gives a later time, for two copies that
+// sell while log time waits at the backup's, which it does for clocks up to 5 s behind.
+UnixMs time_of_restore(UnixMs backup, UnixMs clock) {
+  constexpr uint64_t kNearMs = 10'000;
+  constexpr uint64_t kTickMs = 50;
+  const uint64_t since = clock + kNearMs / 2 - std::min(clock + kNearMs / 2, backup);
+  return backup + 2 * (1 + std::min(since, kNearMs) / kTickMs + std::bit_width(since / kNearMs));
+}
 
 uint8_t stored_format(state::Store& store) {
   const std::optional<Bytes> found = store.view()->get(state::Key::global(inventory::kFormatTable));
@@ -49,6 +60,7 @@ Group::Group(state::Store& store, GroupId id, ByteView secret, ForEach for_each)
   if (const auto saved = store.view()->get(state::Key::global(inventory::kGroupTable))) {
     Reader reader(*saved);
     own_ = inventory::read_stored<Record>(reader, "the group's record");
+    if (!reader.done()) still_since_ = inventory::read_stored<UnixMs>(reader, "the group's record");
   }
   raise_format(kOldestFormat);
   tenants_.set_format(format_);
@@ -61,7 +73,7 @@ void Group::raise_format(uint8_t format) {
 
 uint64_t Group::skip_to(UnixMs now) {
   const UnixMs before = own_.time.value_or(now);
-  if (now <= before) return 0;
+  if (now <= before || stands_still()) return 0;
   tenants_.move_holds(before, now);
   return now - before;
 }
@@ -70,19 +82,37 @@ uint64_t Group::advance(UnixMs now) {
   const UnixMs before = std::exchange(own_.time, now).value_or(now);
   // Two restores of a backup may be made together, but the second sells only after the first. So
   // the log's time sets them further apart, once it is more than a copy of the backup's.
-  if (own_.restored_at && now != before) leap(now);
-  if (now < before) tenants_.move_holds(before, now);
-  tenants_.expire_holds(now);
+  const bool leaps = own_.restored_at && now != before;
+  if (leaps) leap(now);
+  if (stands_still()) [[unlikely]] {
+    still_since_ = still_since_.value_or(before);
+    // Each return is a change in the feeds, and a spare may be read for weeks. So the rest of the
+    // time comes back at once, with the first write.
+    if (leaps) return_still_time();
+  } else {
+    if (now < before) tenants_.move_holds(before, now);
+    tenants_.expire_holds(now);
+  }
   tenants_.sweep(now);
   return before - std::min(before, now);
 }
 
-void Group::note_restore(UnixMs now, api::EventId newest) {
-  // The first entry tells the feed of its gap before it leaps, so that takes a cursor of its own.
-  // Halfway differs between restores, and leaves room for the leap that follows.
+void Group::return_still_time() {
+  const UnixMs since = std::exchange(still_since_, std::nullopt).value_or(time());
+  if (since == time()) return;
+  leap_if_restored();
+  tenants_.move_holds(since, time());
+}
+
+void Group::note_restore(UnixMs clock, api::EventId newest) {
+  const UnixMs now = time_of_restore(time(), clock);
+  // Under a millisecond's numbers, with room for one cursor. A prime, so round times differ too.
+  constexpr uint64_t kOffsets = 4093;
+  // In earlier formats the first entry tells the feed of its gap before it leaps, so that takes a
+  // cursor of its own. Halfway leaves room for the leap that follows.
   tenants_.renumber([&](Event& event, bool /*in_transit*/) {
-    if (own_.time && *own_.time < now && event.state().holds().live() > 0)
-      event.leap(std::midpoint(*own_.time, now));
+    if (format_ < kStillSpareFormat && event.state().holds().live() > 0)
+      event.leap(std::midpoint(time(), now), clock % kOffsets);
   });
   own_.restored_at = now;
   own_.newest_restored = newest;
@@ -91,13 +121,12 @@ void Group::note_restore(UnixMs now, api::EventId newest) {
 }
 
 bool Group::gap_takes_lost_cursor() const {
-  if (!own_.restored_at) return false;
-  const uint64_t halfway =
-      count_by_clock(std::midpoint(time(), *own_.restored_at), inventory::kEventLeapPerMs);
+  if (!own_.restored_at || stands_still()) return false;
+  const uint64_t at_backup = count_by_clock(time(), inventory::kEventLeapPerMs);
   return std::ranges::any_of(tenants_.events(), [&](api::EventId id) {
     const Event& event = *tenants_.seats_of(id);
     const std::vector<Numbering::Leap>& leaps = event.numbering().leaps();
-    return event.state().holds().live() > 0 && (leaps.empty() || leaps.back().base < halfway);
+    return event.state().holds().live() > 0 && (leaps.empty() || leaps.back().base <= at_backup);
   });
 }
 
@@ -107,18 +136,30 @@ void Group::follow_clock(Index index) {
 }
 
 void Group::consider_selling(const Request& request) {
-  if (!puts_spare_to_use(request)) return;
+  if (puts_spare_to_use(request)) begin_selling(request.format);
+}
+
+void Group::note_arrival() {
+  if (stands_still()) begin_selling(format_);
+  leap_if_restored();
+}
+
+void Group::begin_selling(uint8_t format) {
   own_.spare = false;
+  leap_again(format);
+  return_still_time();
+}
+
+void Group::leap_again(uint8_t format) {
   const UnixMs now = time();
   // The log's time may still be the backup's, which another restore of it has too.
   const UnixMs own_time = own_.restored_at.value_or(now);
   tenants_.renumber([&](Event& event, bool in_transit) {
-    if (!in_transit && !quirk::kRevisionsNeverLeap.in(request.format))
-      event.leap_revisions(own_time);
+    if (!in_transit && !quirk::kRevisionsNeverLeap.in(format)) event.leap_revisions(own_time);
   });
   if (own_.restored_at) return;
   if (now > own_.leapt_at + kLeastLeapGapMs) return leap(now, /*unless_in_transit=*/true);
-  if (quirk::kNoEarlySecondLeap.in(request.format)) return;
+  if (quirk::kNoEarlySecondLeap.in(format)) return;
   // So soon after the first leap, a number that the clock has yet to pass is no wrong clock's.
   own_.leapt_serial = std::max(own_.leapt_serial, count_by_clock(now, kSlowLeapPerMs));
   tenants_.renumber([&](Event& event, bool in_transit) {
@@ -151,16 +192,20 @@ void Group::note_created(Event& event, uint8_t format, UnixMs now) const {
 }
 
 bool Group::has_lost(const Event& event, api::Cursor cursor) const {
-  return own_.spare && cursor > newest_cursor(event);
+  if (own_.spare) return cursor > newest_cursor(event);
+  return !event.numbering().leaps().empty() &&
+         cursor > newest_cursor(event) + inventory::kEventLeapPerMs;
 }
 
+Bytes Group::encoded() const { return still_since_ ? encode(own_, *still_since_) : encode(own_); }
+
 std::function<void(state::Batch&)> Group::save() {
-  store_.put(state::Key::global(inventory::kGroupTable), encode(own_));
+  store_.put(state::Key::global(inventory::kGroupTable), encoded());
   return tenants_.save();
 }
 
 Checksum Group::digest() const {
-  return {catalogue_.digest().value + checksum_of(encode(own_)).value +
+  return {catalogue_.digest().value + checksum_of(encoded()).value +
           tenants_.digest_of_events().value};
 }
 

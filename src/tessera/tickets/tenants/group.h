@@ -5,6 +5,9 @@
 
 namespace tessera::tenants {
 
+// From this format a spare's holds stand still, and an event's arrival counts as its first write.
+constexpr uint8_t kStillSpareFormat = 5;
+
 // One group's tenants, and beside them what belongs to none: the time, what restores have left, and
 // in group 0 the catalogue. docs/inventory.md has the rules. It is deterministic, and belongs to
 // one thread.
@@ -42,16 +45,19 @@ class Group {
   // Comes before advance if the time since the last entry is to age no hold. It moves the live
   // holds forward, and returns by how much.
   uint64_t skip_to(UnixMs now);
+  // Whether a hold would expire if only time passed.
+  [[nodiscard]] bool ages_holds() { return !stands_still() && tenants_.has_live_holds(); }
   // The last time, for a state that did not keep it. Any other ignores this.
   void assume_time(UnixMs time) { own_.time = own_.time.value_or(time); }
 
   // ---- Restores ----
 
   // The state is a backup's, and what followed it is lost. So numbers will leap before the next is
-  // given out. `newest` is the newest event in the same backup's catalogue.
-  void note_restore(UnixMs now, api::EventId newest);
+  // given out. `newest` is the newest event in the same backup's catalogue. `clock` may be off by
+  // any amount: it only sets two restores apart.
+  void note_restore(UnixMs clock, api::EventId newest);
   // Whether an entry that has stepped would tell a feed so under a cursor that the restore lost.
-  // note_restore prevents that, but 0.2.0's did not.
+  // note_restore prevents that, but 0.2.0's did not, nor 0.3.0's on a slow clock.
   [[nodiscard]] bool gap_takes_lost_cursor() const;
   // Comes before a number is given out, and before an event falls dormant.
   void leap_if_restored() {
@@ -68,6 +74,8 @@ class Group {
     if (own_.spare) [[unlikely]]
       consider_selling(request);
   }
+  // Comes before an event's copy is taken in. The group that sends it has had a write.
+  void note_arrival();
   // What callers' positions are ahead of the log's, in whole entries.
   [[nodiscard]] Position position_lead() const { return position_of(Index{own_.index_lead}, 0); }
 
@@ -97,18 +105,28 @@ class Group {
   api::Status create(Turn& turn, const Request& request, ByteView packed_manifest,
                      UnixMs now) const;
 
+  // Nobody may pay at a spare, so its holds do not age.
+  [[nodiscard]] bool stands_still() const { return own_.spare && format_ >= kStillSpareFormat; }
+  void return_still_time();
   void consider_selling(const Request& request);
+  void begin_selling(uint8_t format);
+  void leap_again(uint8_t format);
+  [[nodiscard]] Bytes encoded() const;
   // An event whose copy is on its way to or from another group must not change unseen. A backup has
   // none, so the first leap takes all.
   void leap(UnixMs now, bool unless_in_transit = false);
   void note_created(inventory::Event& event, uint8_t format, UnixMs now) const;
-  // Until its numbers have leapt past the other copy's, a spare finds that one's cursors ahead.
+  // Until its numbers have leapt past the other copy's, a spare finds that one's cursors ahead. Any
+  // restored event finds them far ahead, if that copy's clocks were.
   [[nodiscard]] bool has_lost(const inventory::Event& event, api::Cursor cursor) const;
 
   state::Store& store_;
   GroupId id_;
   uint8_t format_;
   Record own_;
+  // When a spare's holds last got their time back. It is stored after `own_`, and only if it is
+  // set, since replicas of earlier formats compare those bytes.
+  std::optional<UnixMs> still_since_;
   inventory::Catalogue catalogue_;
   Tenants tenants_;
 };

@@ -120,6 +120,18 @@ void pledge(const Path& data_folder, uint8_t format) {
   storage::write_identity(disk, data_folder, *identity);
 }
 
+// A restored group's positions follow its replicas' clocks, and so pass those that were lost. That
+// fails if wrong clocks once took them far ahead. Then this host's time of day sets restores apart.
+Index index_after(uint64_t highest, UnixMs backed_up_at, UnixMs clock) {
+  using inventory::kSlowLeapPerMs;
+  constexpr UnixMs kDayMs = 24h / 1ms;
+  // An event brings its positions from another group, whose clocks may be this far ahead.
+  constexpr UnixMs kMostSkewMs = 5'000;
+  if (highest < inventory::count_by_clock(backed_up_at + kMostSkewMs, kSlowLeapPerMs))
+    return Index{highest + 1};
+  return Index{inventory::leap_from(highest, clock % kDayMs, kSlowLeapPerMs)};
+}
+
 }  // namespace
 
 bool is_intact(const Path& folder, GroupId group, const SavedGroup& saved) {
@@ -133,6 +145,7 @@ bool is_intact(const Path& folder, GroupId group, const SavedGroup& saved) {
 }
 
 void verify(const Path& folder, const Contents& contents, const Path& scratch) {
+  DraftFolder::remove_abandoned(scratch / "tessera-verify");
   Census census = census_of(folder, contents, scratch);
   require_all_groups(census, kOnlyInPart);
   census.rule(/*accept_loss=*/false);
@@ -187,7 +200,7 @@ Restored restore(const Path& folder, const Contents& contents, const Path& clust
   keys.inherited = contents.groups.front().heritage;
   config::Cluster cluster = cluster::found_cluster(file, std::move(groups), settings, kOldestFormat,
                                                    keys, storage::Stage::kRestored);
-  const UnixMs now = os::wall_clock();
+  const UnixMs clock = os::wall_clock();
   uint64_t newest_event = 0;
   for (const GroupId group : live) {
     const SavedGroup& saved = contents.groups[group];
@@ -201,8 +214,8 @@ Restored restore(const Path& folder, const Contents& contents, const Path& clust
       const Loaded loaded(folder, group, saved, storage::state_folder_of(data));
       census.settle(loaded.service->custody());
       if (group == 0) newest_event = loaded.service->newest_event();
-      const uint64_t lead = loaded.service->note_restore(now, newest_event);
-      meta.index = Index{inventory::leap_from(last + lead, now, inventory::kSlowLeapPerMs)};
+      const uint64_t lead = loaded.service->note_restore(clock, newest_event);
+      meta.index = index_after(last + lead, meta.time, clock);
       loaded.service->freeze(encode_meta(meta))();
     }
   }

@@ -1,0 +1,13 @@
+# Holds ran out on a standby, where nobody may pay
+
+An outside tester (a model) found it in 0.3.0. Its script was `record-1-holds-run-out-on-a-standby-that-may-take-no-write`.
+
+**How it showed.** A standby ran for 20 s with no write, as the manual demands. Its first write, the purchase of a hold of 15 s, got `expired`.
+
+**Cause.** Only the gap before the standby's first entry was given back. After that it logged the time every second, as any group with live holds does.
+
+**Fix.** From format 5 a spare expires nothing, and logs no entries just for the time. It stores since when its holds have stood still, and returns that time at its first entry and at its first write. A backup of a spare carries the debt on.
+
+Returning the time at every entry would keep `expires_at` true in each read. But it adds a change to each event's feed for each read, and a standby may be watched for weeks. Adding the wait in reads alone would count it twice for a caller that also follows the feed. So a spare may show a live hold whose deadline has passed. The other cost is that a restored group keeps abandoned holds until somebody writes to it.
+
+**Test.** `service.Standby.AgesNoHoldUntilItsFirstWrite` and `PassesItsHoldsTimeOnToItsOwnBackup`.
