@@ -584,6 +584,25 @@ TEST(TicketService, TwoRestoresAtTheBackupsTimeShareNoNumber) {
   for (size_t i = 0; i < first.size(); ++i) EXPECT_GT(second[i], first[i]) << i;
 }
 
+TEST(TicketService, AnArrivalThatLogTimeHasSteppedBackPastIsNotRecent) {
+  constexpr UnixMs kArrivedAt = 1'900'000'000'000;
+  Node node;
+  node.time = kArrivedAt;
+  node.send(creation(1));
+  moves::Custody& custody = node.service->custody();
+  moves::Residence arrived = custody.holdings().tenants.residence_of(kEvent);
+  arrived.arrival = 1;
+  arrived.since = kArrivedAt;
+  arrived.bound_for = 1;  // So that it is listed without any load.
+  custody.holdings().settle(kEvent, arrived);
+  const auto age_at = [&](UnixMs time) {
+    node.service->begin_entry({++node.index, time});
+    return custody.load({}, 0).hottest.at(0).arrived_ms_ago;
+  };
+  EXPECT_EQ(age_at(kArrivedAt + 3000), 3000);
+  EXPECT_EQ(age_at(kArrivedAt - 3'600'000), std::nullopt);
+}
+
 TEST(TicketService, AFailedInstallKeepsWhatNoCheckpointHas) {
   Node node;
   node.send(creation(1));

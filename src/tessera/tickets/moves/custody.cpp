@@ -359,10 +359,9 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
     load.hottest.push_back({reading.event, reading.rate,
                             size_of(*holdings_.tenants.seats_of(reading.event), reading.requests),
                             known.pinned, known.bound_for});
-    if (known.arrival > 0) {
-      load.hottest.back().arrived_ms_ago =
-          holdings_.group.time() - std::min(holdings_.group.time(), known.since);
-    }
+    // Once log time has stepped back past an arrival, nothing says how long ago that was.
+    if (known.arrival > 0 && known.since <= holdings_.group.time())
+      load.hottest.back().arrived_ms_ago = holdings_.group.time() - known.since;
   };
   const auto most = readings.begin() + std::min<ptrdiff_t>(kEventsInLoad, std::ssize(readings));
   std::ranges::partial_sort(readings, most, std::greater(), [](const Meter::Reading& reading) {
