@@ -6,7 +6,7 @@ An outside tester (a model) found it in 0.3.0. Its script was `gateway-8`.
 
 **Cause.** A handshake was closed after 1 s if another waited. Being slow was taken for having stalled.
 
-**Fix.** The oldest is closed only if none has finished for 1 s. So a stalled crowd beside a trickle of sound handshakes keeps its turns until its 10 s are up.
-A second rule against that closed a handshake which a much later one had overtaken. It failed the test on a busy machine, in two forms: turns go to the newest first, and a caller that is preempted can finish a new handshake at once. It was removed.
+**Fix.** The oldest is closed only if, for 1 s, none has finished that had connected before all the others.
+Letting any finish count [locked buyers out](stalled-handshakes-hide-behind-buyers.md). Another rule closed a handshake which a much later one had overtaken. It failed the test on a busy machine, in two forms: turns go to the newest first, and a caller that is preempted can finish a new handshake at once. It was removed.
 
 **Test.** `scenarios.crowds.a_pool_may_work_through_its_handshakes_in_turn`. `test_stalled_handshakes` still shows the other side.

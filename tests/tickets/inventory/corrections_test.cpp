@@ -286,6 +286,7 @@ TEST_F(Corrections, TheLargestManifestCanBeReadAfterTheLargestCorrections) {
   }
   ASSERT_EQ(validate_content(venue), std::vector<std::string>{});
   ASSERT_LE(pack(venue).size(), kMaxPackedManifestBytes);
+  ASSERT_LT(encode(venue).size(), kMaxManifestBytes);
   create(venue);
   std::vector<SetAside> channels(kMaxChannels);
   for (SeatNumber seat = 0; seat < 247'000; ++seat)

@@ -188,5 +188,36 @@ TEST(Additions, LetAPoolWithoutATierKeepItsOwn) {
   }
 }
 
+TEST(Totals, AWholeMayHaveOnlyOneLineToSum) {
+  for (const std::string name : {"All areas", "Venue capacity", "Gesamtkapazität", "Overall"}) {
+    EXPECT_SAYS("Section,Capacity\nFloor,1500\n" + name + ",1500", "looks like a total");
+    EXPECT_SAYS("Section,Row,From,To,Capacity\nStalls,A,1,20,\n" + name + ",,,,20",
+                "looks like a total");
+  }
+  EXPECT_EQ(load("Section,Capacity\nFloor,1500\nLawn,1500\nAll areas,50").pools.size(), 3);
+}
+
+TEST(Totals, ANamedRowMayBeAsLongAsABox) {
+  EXPECT_EQ(problems("Section,Row,From,To\nBox,A,1,4\nBox,B,1,4\nBalcony,Front,1,8"), "");
+}
+
+TEST(Rivals, NoSeatSellsThatAColumnRulesOut) {
+  for (const std::string rest :
+       {"Except\nS,A,1,13,13", "Missing seats\nS,A,1,13,13", "Excluded seats\nS,A,1,13,1-13",
+        "Removed seats\nS,A,1,13,5", "Odd/even\nS,A,1,13,O", "Numbering\nS,A,1,13,alternate",
+        "Numbering\nS,A,1,13,ungerade", "Odd only\nS,A,1,13,yes", "Step size\nS,A,1,13,2",
+        "Step,Odd/even\nS,A,1,13,2,even"}) {
+    EXPECT_SAYS("Section,Row,From,To," + rest, "does not agree");
+  }
+  EXPECT_SAYS("Section,Row,Seat (odd),Quantity\nS,A,1,5", "every other seat");
+  EXPECT_EQ(runs_of("Section,Row,From,To,Odd only,Numbering\nS,A,1,3,no,consecutive"), "1 2 3");
+}
+
+TEST(Rivals, ANameOrAColourIsNoPrice) {
+  EXPECT_EQ(problems("Section,Row,Seat,Price,Price description,Price colour,Price "
+                     "point\nS,A,1,40,Band 1,#FF0000,P1"),
+            "");
+}
+
 }  // namespace
 }  // namespace tessera::manifest

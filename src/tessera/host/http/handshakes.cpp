@@ -32,7 +32,7 @@ void Handshakes::leave(Places::Ticket ticket) {
 }
 
 void Handshakes::finish(Places::Ticket ticket) {
-  last_finish_ = os::now();
+  if (ticket == running_.begin()->first) last_finish_ = os::now();
   leave(ticket);
 }
 

@@ -41,7 +41,7 @@ class Handshakes {
   const size_t most_;
   std::map<Places::Ticket, Running> running_;
   std::map<Places::Ticket, Peer*> waiting_;
-  Instant last_finish_{};
+  Instant last_finish_{};  // Of one that had connected before all the others that run.
   std::unique_ptr<Alarm> alarm_;
 };
 

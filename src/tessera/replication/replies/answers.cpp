@@ -110,8 +110,9 @@ AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, uint64_t a
   return applied;
 }
 
-void run_reads(Service& service, ByteView core, bool from_operator, Stamp stamp, Answers& answers) {
-  wire::CoreReader reader(core, from_operator);
+void run_reads(Service& service, ByteView core, bool from_operator, Stamp stamp, uint8_t format,
+               Answers& answers) {
+  wire::CoreReader reader(core, from_operator, format);
   Request request;
   for (uint16_t number = 0; reader.next(request); ++number) {
     if (request.kind == RequestKind::kRead) run_read(service, request, number, stamp, answers);

@@ -31,7 +31,8 @@ struct AppliedEntry {
 
 // Applies the writes, and the reads of the bodies whose bits are set in `answered_here`.
 AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, uint64_t answered_here);
-// Runs a body's reads afresh, on the state as it is at `stamp`.
-void run_reads(Service& service, ByteView core, bool from_operator, Stamp stamp, Answers& answers);
+// Runs a body's reads afresh, on the state as it is at `stamp`, by the rules of `format`.
+void run_reads(Service& service, ByteView core, bool from_operator, Stamp stamp, uint8_t format,
+               Answers& answers);
 
 }  // namespace tessera::replies

@@ -14,11 +14,14 @@ constexpr size_t kMaxPieceBytes = 16 * kKiB;
 class Courier::Rereading final : public Job {
  public:
   Rereading(Courier& courier, Errand errand, Stamp stamp)
-      : courier_(courier), errand_(std::move(errand)), stamp_(stamp) {}
+      : courier_(courier),
+        errand_(std::move(errand)),
+        stamp_(stamp),
+        format_(courier.context_.format) {}
 
   bool run(Service& service) override {
     run_reads(service, errand_.body->content.core(), errand_.ref.origin.from_operator, stamp_,
-              errand_.answers);
+              format_, errand_.answers);
     return false;
   }
   void fetch() override {}
@@ -32,6 +35,7 @@ class Courier::Rereading final : public Job {
   Courier& courier_;
   Errand errand_;
   Stamp stamp_;
+  uint8_t format_;
 };
 
 class Courier::Fetching final : public Job {

@@ -160,11 +160,10 @@ std::optional<Column> guess_at(std::string_view text) {
   if (rest == "max" && says("seat")) return says("seats") ? kCount : kLastSeat;
   if (among("of total totalof count qty quantity", rest) && says("seat")) return kCount;
   if (among("total places tickets", rest)) return kCount;
-  if (among("oddeven evenodd oddoreven parity side step increment interval", rest) ||
-      says("numbering"))
+  if (among("oddeven evenodd oddoreven side step interval", rest) || says("numbering") ||
+      has_any(words, "odd odds even evens parity step increment"))
     return kStep;
-  if (among("except exclude excluded excluding skip skipped omit omitted missing without", rest))
-    return kSeatRange;
+  if (names_exceptions(text)) return kSeatRange;
   if (among("lastrow torow rowto endrow rowend rowthru", rest)) return kRow;
   return std::nullopt;
 }
@@ -211,6 +210,18 @@ std::optional<std::string> doubt_about_vague_seat(std::span<const std::string> h
 
 std::optional<Column> column_named(std::string_view cell) { return read_heading(cell).column; }
 
+bool names_exceptions(std::string_view heading) {
+  Words words = words_of(heading);
+  std::erase_if(words, [](const std::string& word) {
+    return among("seat seats number numbers no nos for to of", word);
+  });
+  return among(
+      "except exception exceptions exclude excluded excluding exclusions skip skipped omit omitted "
+      "missing without "
+      "remove removed deleted absent killed kills unavailable gap gaps notsale nonexistent",
+      absl::StrReplaceAll(absl::StrJoin(words, ""), {{"seats", ""}}));
+}
+
 Columns read_headings(std::span<const std::string> headings, std::optional<unsigned> decimals) {
   std::vector<Heading> all;
   for (const std::string& text : headings) {
@@ -237,6 +248,16 @@ Columns read_headings(std::span<const std::string> headings, std::optional<unsig
     } else if (const auto doubt = doubt_about(*column, headings[i], all[i].remark, decimals)) {
       columns.problems.push_back(
           {0, fmt::format("in the column {}, {}", quoted(headings[i]), *doubt), true});
+    } else if (column == kSeat && has_any(all[i].remark, "odd even") &&
+               std::ranges::any_of(all, [](const Heading& other) {
+                 return other.column == kCount || other.column == kLastSeat;
+               })) {
+      columns.problems.push_back(
+          {0,
+           fmt::format(
+               R"(the column {} could mean every other seat; rename it to "seat", and give a "step")",
+               quoted(headings[i])),
+           true});
     } else if (is_price(column)) {
       // Only in capitals is it the Albanian lek.
       if (headings[i].find("ALL") == std::string::npos || all[i].remark.size() > 1)

@@ -51,6 +51,9 @@ struct Columns {
 // What the cell could mean as a heading, whatever stands beside it.
 std::optional<Column> column_named(std::string_view cell);
 
+// Whether the heading is of seats that are left out, as "Except" is.
+bool names_exceptions(std::string_view heading);
+
 // Takes any line's cells. `decimals` are those that the import was given.
 Columns read_headings(std::span<const std::string> headings, std::optional<unsigned> decimals);
 

@@ -66,10 +66,6 @@ std::string_view harmless_on(Column column) {
   return "";
 }
 
-bool has_any(Remark words, std::string_view wanted) {
-  return std::ranges::any_of(words, [&](const std::string& word) { return among(wanted, word); });
-}
-
 // "EUR cents" are cents, but "dollars and cents" and "euros, without cents" are not.
 bool names_both_units(std::string_view heading, Remark remark) {
   const auto minor = std::ranges::find_if(remark, is_minor_unit);
@@ -98,6 +94,10 @@ std::optional<std::string> doubt_about_price(std::string_view heading, Remark re
 }
 
 }  // namespace
+
+bool has_any(Remark words, std::string_view wanted) {
+  return std::ranges::any_of(words, [&](const std::string& word) { return among(wanted, word); });
+}
 
 bool is_minor_unit(const std::string& word) { return among(kMinorUnits, word); }
 

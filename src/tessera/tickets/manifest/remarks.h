@@ -6,6 +6,7 @@
 
 namespace tessera::manifest {
 
+bool has_any(std::span<const std::string> words, std::string_view wanted);
 // Words are folded, as `words_of` gives them.
 
 // Whether a remark on a price could have it.

@@ -1,5 +1,6 @@
 #include "tessera/tickets/manifest/rivals.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include "tessera/tickets/compare/likeness.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/labels.h"
+#include "tessera/tickets/manifest/remarks.h"
 #include "tessera/tickets/manifest/text.h"
 
 namespace tessera::manifest {
@@ -32,12 +34,24 @@ bool is_end(const Line::Rival& rival, const Line& line, const std::string& seat)
 // Under a heading such as "Side" or "Numbering". The run has at least two seats.
 bool step_agrees(const Line::Rival& rival, std::span<const std::string> seats) {
   const uint64_t step = std::abs(distance(seats[0], seats[1]).value_or(0));
-  const std::vector<std::string> words = words_of(rival.cell);
-  const auto says = [&](std::string_view wanted) {
-    return std::ranges::any_of(words, [&](const std::string& word) { return among(wanted, word); });
-  };
-  if (says("odd odds") != says("even evens")) return step % 2 == 0;
-  return folded(rival.heading) == "side" || parse_digits(rival.cell).value_or(step) == step;
+  if (const std::optional<uint64_t> number = parse_digits(rival.cell);
+      number && folded(rival.heading) != "side")
+    return number == step;
+  // "Odd only" and "yes" say what "Numbering" and "odd" do.
+  const auto words =
+      words_of(among("yes y true x", folded(rival.cell)) ? rival.heading : rival.cell);
+  const bool odd = has_any(words, "odd odds o");
+  const bool even =
+      has_any(words, "even evens") || (has_any(words, "e") && folded(rival.heading) != "side");
+  if (odd != even) {
+    const std::optional<uint64_t> first = parse_digits(seats[0]);
+    return step % 2 == 0 && (!first || (*first % 2 == 1) == odd);
+  }
+  if (has_any(words, "alternate alternating")) return step == 2;
+  return odd || folded(rival.heading) == "side" ||
+         has_any(words,
+                 "all both no n false consecutive continuous sequential standard normal left right "
+                 "ltr rtl ascending descending");
 }
 
 }  // namespace
@@ -50,7 +64,7 @@ bool Rivals::price_agrees(const Line::Rival& rival, const Places& places) const 
                                  : parse_price(rival.cell, decimals_of(options_));
     return places.price && (price == *places.price || price == *places.price * places.count());
   } catch (const BadLine&) {
-    return false;
+    return absl::ascii_isalpha(rival.cell[0]) || rival.cell[0] == '#';  // "Band 1" is no price.
   }
 }
 
@@ -63,7 +77,7 @@ bool Rivals::agrees(const Line::Rival& rival, const Line& line, const Places& pl
     case kLastSeat:
       return seats.empty() ? rival.vague : is_end(rival, line, seats.back());
     case kSeatRange:
-      if (seats.empty()) return rival.cell == "0";
+      if (seats.empty() || names_exceptions(rival.heading)) return rival.cell == "0";
       if (const auto range = range_in(rival.cell))
         return is_seat(range->first, line, seats.front()) &&
                is_seat(range->last, line, seats.back());
@@ -100,7 +114,8 @@ void Rivals::check(const Line& line, const Places& places) {
         "delete or rename the column that should not count",
         quoted(rival.cell), quoted(rival.heading), is_price(rival.column) ? "price" : "places");
     const std::optional<uint64_t> number = parse_digits(rival.cell);
-    if (!number || (rival.column != kCount && rival.column != kSeatRange)) {
+    if (!number || names_exceptions(rival.heading) ||
+        (rival.column != kCount && rival.column != kSeatRange)) {
       doubt(import_, line.number, std::move(message));
     } else if (claims_.empty() || claims_.back().row != row || claims_.back().places != number) {
       if (claims_.size() == api::kMaxSeats) throw BadLine(message);

@@ -23,6 +23,10 @@ constexpr std::string_view kTotals =
 constexpr std::string_view kTotalsOrNames = "sum sums somme suma soma summa";
 constexpr std::string_view kAroundTotals =
     "all grand sub overall venue house general geral capacity seats places standing of";
+// A name like "All areas" or "Venue capacity" may be a pass's, unless another line has its size.
+constexpr std::string_view kWholes =
+    "all overall whole entire full combined together altogether everything capacity "
+    "alle alles tous toutes tout ensemble todos todas todo tutti tutte tutto";
 constexpr const char* kLooksLikeTotal =
     "this looks like a total; delete the line, or if it has places of its own, rename it";
 
@@ -38,6 +42,13 @@ bool names_total(const std::vector<std::string>& words) {
          (is_total_word(words.back()) || std::ranges::all_of(words, [&](const std::string& word) {
             return is_for_total(word) || is_around_total(word);
           }));
+}
+
+bool hints_at_total(std::string_view name) {
+  return std::ranges::any_of(words_of(name), [](const std::string& word) {
+    return among(kWholes, word) || among(kTotalsOrNames, word) || word.starts_with("total") ||
+           word.starts_with("totaal") || word.starts_with("gesamt");
+  });
 }
 
 using Part = Totals::Part;
@@ -106,7 +117,9 @@ class Sums {
       // A section's total may have only one run to sum.
       const bool is_namesake =
           part.row.empty() && heading.starts_with(" with") && seated.places == number;
-      if (seated.is(number) || standing.is(number) || both.is(number) || is_namesake)
+      const bool sums_one = part.row.empty() && hints_at_total(part.section) &&
+                            (seated.places == number || standing.places == number);
+      if (sums_one || seated.is(number) || standing.is(number) || both.is(number) || is_namesake)
         return "other lines" + heading.substr(0, heading.find('\n'));
     }
     return std::nullopt;
@@ -150,7 +163,12 @@ bool is_seated_total(const Part& part, const Sums& sums) {
   if (is_alone && std::ranges::any_of(words_of(part.section), is_total_word))
     return sums.explain(part, part.seat.value_or(part.places)) || part.seat > 1;
   const bool is_count = is_alone && is_number(part.row) && (part.seat || part.row != "1");
-  return (is_word || is_count) && sums.explain(part, part.seat.value_or(part.places));
+  // Rows such as "Front" are often as long as a box.
+  const bool is_plain_run =
+      !part.seat &&
+      among("front middle centre center rear back left right side upper lower", folded(part.row));
+  return (is_word || is_count) && !is_plain_run &&
+         sums.explain(part, part.seat.value_or(part.places));
 }
 
 }  // namespace
