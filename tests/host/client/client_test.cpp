@@ -2,7 +2,11 @@
 #include "tessera/host/client/client.h"
 
 #include <gtest/gtest.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
 #include <unistd.h>
+
+#include <latch>
 
 #include "host/net/in_a_copy.h"
 #include "tessera/base/codec.h"
@@ -183,6 +187,41 @@ TEST_F(SilentGroup, CopiesOfAnEmbeddedClientSendUnderIdsOfTheirOwn) {
     return encode(id);
   };
   EXPECT_EQ((std::set{send(), net::in_a_copy(send), net::in_a_copy(send), send()}.size()), 4);
+}
+
+TEST_F(SilentGroup, CopiesOfAClientKeepTheIdOfACallThatWaitsForItsThread) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+  std::latch in_callback(1);
+  std::latch submitted(1);
+  std::latch ended(1);
+  pid_t copy = -1;
+  RequestId id;
+  Client client(options_);
+  client.submit(hold(), [&](Reply&& /*reply*/) {
+    in_callback.count_down();
+    submitted.wait();
+    copy = fork();
+    if (copy != 0) return;
+    // The copy shares the client's descriptors, so it waits until the original is done.
+    alarm(30);
+    if (char go = 0; read(ends[1], &go, 1) != 1) _exit(1);
+  });
+  in_callback.wait();
+  client.submit(hold(), [&](Reply&& reply) {
+    id = reply.id;
+    if (copy == 0) _exit(write(ends[1], &id, sizeof id) == sizeof id ? 0 : 1);
+    ended.count_down();
+  });
+  submitted.count_down();
+  ended.wait();
+  close(ends[1]);
+  RequestId of_the_copy;
+  ASSERT_EQ(send(ends[0], "g", 1, MSG_NOSIGNAL), 1);
+  ASSERT_EQ(read(ends[0], &of_the_copy, sizeof of_the_copy), sizeof of_the_copy);
+  EXPECT_EQ(of_the_copy, id);
+  close(ends[0]);
+  waitpid(copy, nullptr, 0);
 }
 
 TEST(MadeUpIds, AreKeysUntilTheEventHasAnsweredInAFormatWithStrands) {

@@ -27,9 +27,20 @@ struct Client::Parts {
     client.close();
   }
 
-  void post(net::Mailbox::Task task) {
+  void check_process() const {
     const bool client_was_made_in_this_process = birthplace.is_this_process();
     TESSERA_CHECK(client_was_made_in_this_process);
+  }
+
+  // On the caller's thread. If the process is copied while the write waits, each copy has its ID.
+  template <class Write>
+  void name(Write& write) {
+    check_process();
+    client.name(write);
+  }
+
+  void post(net::Mailbox::Task task) {
+    check_process();
     for (size_t seen = waiting_calls; seen >= kMaxWaitingCalls; seen = waiting_calls) {
       waiting_calls.wait(seen);
     }
@@ -94,6 +105,7 @@ void Client::submit(Request request, Callback done) {
     parts_->client.submit(std::move(request), std::move(done));
     return;
   }
+  parts_->name(request);
   parts_->post(
       [parts = parts_.get(), request = std::move(request), done = std::move(done)]() mutable {
         parts->client.submit(std::move(request), std::move(done));
@@ -101,6 +113,7 @@ void Client::submit(Request request, Callback done) {
 }
 
 Reply Client::call(Request request) {
+  parts_->name(request);
   return parts_->block_on(
       [&](Callback done) { parts_->client.submit(std::move(request), std::move(done)); });
 }
@@ -111,6 +124,7 @@ Reply Client::create_event(NewEvent event) {
 }
 
 Reply Client::amend_event(Amendment amendment) {
+  parts_->name(amendment);
   return parts_->block_on(
       [&](Callback done) { parts_->client.amend_event(std::move(amendment), std::move(done)); });
 }

@@ -56,6 +56,7 @@ struct EmbeddedClient::Parts {
 
   Parts(Options options, EmbeddedClient& owner)
       : role(options.role),
+        counts_ids(options.uid.has_value()),
         ids(options.uid),
         routes(std::move(options), std::bind_front(&Parts::complete, this)),
         submitter{std::bind_front(&EmbeddedClient::submit, &owner)},
@@ -83,7 +84,8 @@ struct EmbeddedClient::Parts {
       reply.id = call.id;
     }
     if (reply.is(api::Status::kEventArchived)) archived.insert(call.event);
-    if (!reply.is(api::Status::kUnknownEvent)) ids.on_answer(call.event, completion.format);
+    if (!reply.is(api::Status::kUnknownEvent) && ids.on_answer(call.event, completion.format))
+      shared_ids.on_answer(call.event, completion.format);
     reply.group = group;
     if (reply.cause == Cause::kTimedOut) reply.detail = routes.explain_silence(group);
     // A retry's answer may have been stored in any earlier format.
@@ -111,12 +113,21 @@ struct EmbeddedClient::Parts {
                      fmt::format("this client's cluster file has no group {}", group));
   }
 
+  template <class Write>
+  void name(Write& write) {
+    if (write.id || counts_ids) return;
+    write.id = shared_ids.next(write.event);
+    write.id_is_new = true;
+  }
+
   void deliver_refusals() {
     for (auto& [done, reply] : std::exchange(refused, {})) done(std::move(reply));
   }
 
   KeyKind role;
+  bool counts_ids;  // As Options::uid has it do, which takes a single count.
   Ids ids;
+  SharedIds shared_ids;
   Routes routes;
   Submitter submitter;
   Survey survey;
@@ -147,7 +158,7 @@ void EmbeddedClient::close() {
 RequestId EmbeddedClient::submit(Request request, Callback done) {
   Parts& parts = *parts_;
   const RequestKind kind = api::kind_of(request.command);
-  const bool fresh = kind == RequestKind::kRead || !request.id;
+  const bool fresh = kind == RequestKind::kRead || !request.id || request.id_is_new;
   RequestId id = fresh ? RequestId{} : request.id.value_or(RequestId{});
   Bytes command;
   command.reserve(kUsualCommandBytes);
@@ -165,7 +176,7 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
   const Instant now = net::now();
   bool harmless = fresh;
   if (fresh && kind != RequestKind::kRead) {
-    id = parts.ids.next(request.event, now);
+    id = request.id ? *request.id : parts.ids.next(request.event, now);
     harmless = parts.archived.contains(request.event);
   }
 
@@ -184,6 +195,12 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
   parts.routes.router().submit(slot, std::move(call), now);
   return id;
 }
+
+void EmbeddedClient::name(Request& request) {
+  if (api::kind_of(request.command) != RequestKind::kRead) parts_->name(request);
+}
+
+void EmbeddedClient::name(Amendment& amendment) { parts_->name(amendment); }
 
 void EmbeddedClient::create_event(NewEvent event, Callback done) {
   if (const auto problems = api::validate(event.manifest); !problems.empty()) {

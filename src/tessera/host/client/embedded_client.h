@@ -26,6 +26,9 @@ class EmbeddedClient {
 
   // Queues the request for the next poll, and returns its ID.
   RequestId submit(Request request, Callback done);
+  // Gives a write that has no ID its own, ahead of `submit`. Only this may be called by any thread.
+  void name(Request& request);
+  void name(Amendment& amendment);
   // Reserves the name and a group, then creates the event there. Gives EventEntry.
   void create_event(NewEvent event, Callback done);
   void create_event(PackedEvent event, Callback done);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <mutex>
 #include <optional>
 
 #include "tessera/replication/wire/request.h"
@@ -19,9 +20,10 @@ class Ids {
   // Later calls may have arrived in a copy, so they need a new draw.
   void end_burst() { drawn_ = Instant::min(); }
 
-  RequestId next(uint64_t event, Instant now);
-  // An entry of this format has answered a call to the event.
-  void on_answer(uint64_t event, uint8_t format);
+  RequestId next(uint64_t event, Instant now) { return with_draw(event, draw(now)); }
+  RequestId with_draw(uint64_t event, uint64_t drawn);
+  // An entry of this format has answered a call to the event. Returns whether that was news.
+  bool on_answer(uint64_t event, uint8_t format);
 
  private:
   struct Event {
@@ -34,6 +36,17 @@ class Ids {
   absl::flat_hash_map<uint64_t, Event> events_;
   uint64_t draw_ = 0;
   Instant drawn_ = Instant::min();
+};
+
+// The same for any threads. No poll ends their bursts, so each call has a draw of its own.
+class SharedIds {
+ public:
+  RequestId next(uint64_t event);
+  void on_answer(uint64_t event, uint8_t format);
+
+ private:
+  std::mutex mutex_;
+  Ids ids_{std::nullopt};
 };
 
 }  // namespace tessera::client

@@ -23,6 +23,7 @@ struct Request {
   // Whether nobody waits for the answer any more. If so the call ends at its timeout, even while a
   // large answer is arriving. The client's thread asks, and never after the callback.
   std::function<bool()> abandoned;
+  bool id_is_new = false;  // Only for Client, which has made `id` up for this call.
 };
 
 // The ID for a free-form idempotency key: the first half of its SHA-256, with counter 0.
@@ -68,6 +69,7 @@ struct Amendment {
   Duration timeout = kDefaultTimeout;  // For each.
   std::optional<std::string> name;     // Only with an empty `amend`.
   Bytes payload;
+  bool id_is_new = false;  // As in Request.
 };
 
 // The ID in the catalogue, which all events share, for one that is unique only within the event.

@@ -17,7 +17,8 @@ class Amending : public Sequence<Amending> {
         amendment_(std::move(amendment)),
         entry_{amendment_.event, amendment_.name, amendment_.expected_demand},
         done_(std::move(done)),
-        operation_(amendment_.id ? Operation::Tries::kKeyed : Operation::Tries::kFirst) {}
+        operation_(amendment_.id && !amendment_.id_is_new ? Operation::Tries::kKeyed
+                                                          : Operation::Tries::kFirst) {}
 
   void start() {
     // The second step's payload must not be refused after the first has taken effect.
@@ -30,9 +31,13 @@ class Amending : public Sequence<Amending> {
   [[nodiscard]] bool has_second_step() const { return entry_.name || entry_.expected_demand; }
 
   void to_event(Bytes payload, Next next) {
-    amendment_.id = client_.submit(
-        {amendment_.event, amendment_.amend, std::move(payload), amendment_.id, amendment_.timeout},
-        calling(next));
+    amendment_.id = client_.submit({.event = amendment_.event,
+                                    .command = amendment_.amend,
+                                    .payload = std::move(payload),
+                                    .id = amendment_.id,
+                                    .timeout = amendment_.timeout,
+                                    .id_is_new = amendment_.id_is_new},
+                                   calling(next));
   }
 
   void to_catalogue(const api::AmendEntry& entry, Next next) {
