@@ -166,6 +166,21 @@ TEST_F(Balancing, ADrainEmptiesAGroupEvenWithBalancingOffAndSparesOneThatIsDown)
   EXPECT_EQ(load_of(3), before);
 }
 
+// No order is carried out.
+TEST_F(Balancing, EveryTargetIsTriedBeforeOneThatHasFailed) {
+  for (const bool drains : {true, false}) {
+    Balancer balancer({});
+    shows_.assign(drains ? 1 : 8, {0, 1e5});
+    states_[0] = drains ? api::GroupState::kDraining : api::GroupState::kOpen;
+    for (Show& show : std::span(shows_).subspan(1)) show.pinned = true;
+    std::vector<GroupId> targets;
+    for (Instant now; now < Instant{10min} && targets.size() < 4; now += Balancer::kPeriod) {
+      for (const Order& order : balancer.review(now, reports())) targets.push_back(order.to);
+    }
+    EXPECT_EQ(targets, (std::vector<GroupId>{1, 2, 3, 4})) << drains;
+  }
+}
+
 TEST_F(Balancing, EachOfManyDrainsInARowBeginsAtOnce) {
   add_zipf_shows(1, 0);
   for (int drain = 0; drain < 10; ++drain) {

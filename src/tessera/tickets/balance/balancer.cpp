@@ -115,10 +115,14 @@ class Balancer::Plan {
     return room > 0 ? work / room : 0;
   }
 
-  // The least loaded of those that `suits`, or null.
+  // The least loaded of those that `suits`, or null. Those that have `failed` come last, in turn.
   template <class Suits>
-  Site* roomiest(Suits suits) {
-    const auto rank = [](const Site& site) { return std::pair(site.load(), site.events); };
+  Site* roomiest(std::span<const GroupId> failed, Suits suits) {
+    const auto rank = [&](const Site& site) {
+      const auto tried = std::ranges::find(failed, site.id);
+      return std::tuple(tried == failed.end() ? -1 : tried - failed.begin(), site.load(),
+                        site.events);
+    };
     Site* best = nullptr;
     for (Site& site : sites) {
       if (suits(site) && (best == nullptr || rank(site) < rank(*best))) best = &site;
@@ -163,10 +167,10 @@ bool Balancer::rests(api::EventId event, Duration rest, int most_repeats, Instan
          now < found->second.at + rest * (1 << std::min(found->second.repeats, most_repeats));
 }
 
-std::optional<GroupId> Balancer::failed_target(api::EventId event, GroupId from) const {
+std::span<const GroupId> Balancer::failed_targets(api::EventId event, GroupId from) const {
   const auto found = ordered_.find(event);
-  if (found == ordered_.end() || found->second.order.from != from) return std::nullopt;
-  return found->second.order.to;
+  if (found == ordered_.end() || found->second.order.from != from) return {};
+  return found->second.targets;
 }
 
 void Balancer::drain(Plan& plan, Instant now) {
@@ -174,14 +178,13 @@ void Balancer::drain(Plan& plan, Instant now) {
     if (source.open()) continue;
     for (const api::EventLoad* event : std::vector(source.movable)) {
       // Only an order that may still be on its way, or has come to nothing, is a reason to wait.
-      const std::optional<GroupId> failed = failed_target(event->event, source.id);
+      const std::span<const GroupId> failed = failed_targets(event->event, source.id);
       if (source.leaving >= kMaxLeaving ||
-          (failed && rests(event->event, kRestWhenDraining, kMaxRepeatsWhenDraining, now))) {
+          (!failed.empty() &&
+           rests(event->event, kRestWhenDraining, kMaxRepeatsWhenDraining, now))) {
         continue;
       }
-      Site* target =
-          plan.roomiest([&](const auto& site) { return site.open() && site.id != failed; });
-      if (target == nullptr) target = plan.roomiest([](const auto& site) { return site.open(); });
+      Site* target = plan.roomiest(failed, [](const Site& site) { return site.open(); });
       if (target != nullptr) plan.move(*event, source, *target);
     }
   }
@@ -230,9 +233,10 @@ std::optional<Balancer::Choice> Balancer::choose(Plan& plan, const Site& source,
   for (const api::EventLoad* event : source.movable) {
     const double work = work_of(event->rate);
     if (work < kLeastShare * source.work || !may_move(*event, now)) continue;
-    const std::optional<GroupId> failed = failed_target(event->event, source.id);
-    Site* target =
-        plan.roomiest([&](const Site& site) { return site.in_pool && site.id != failed; });
+    const std::span<const GroupId> failed = failed_targets(event->event, source.id);
+    Site* target = plan.roomiest(failed, [&](const Site& site) {
+      return site.in_pool && site.load() <= mean && (failed.empty() || site.id != failed.back());
+    });
     if (target == nullptr || target == &source) continue;
     double after = target->load() + work * target->strain;
     for (const api::EventLoad* other : target->movable) {
@@ -287,7 +291,11 @@ std::vector<Order> Balancer::review(Instant now, const Loads& loads) {
     const auto [entry, is_new] = ordered_.try_emplace(order.event);
     Ordered& last = entry->second;
     const bool soon = !is_new && now < last.at + 2 * kRest * (1 << last.repeats);
-    last = {now, order, soon ? std::min(last.repeats + 1, kMaxRepeats) : 0};
+    std::vector<GroupId> targets;
+    if (last.order.from == order.from) targets = std::move(last.targets);
+    std::erase(targets, order.to);
+    targets.push_back(order.to);
+    last = {now, order, soon ? std::min(last.repeats + 1, kMaxRepeats) : 0, std::move(targets)};
   }
   return std::move(plan.orders);
 }

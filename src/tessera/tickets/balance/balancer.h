@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "tessera/tickets/api/load.h"
 
@@ -45,6 +46,7 @@ class Balancer {
     Instant at;
     Order order;
     int repeats = 0;
+    std::vector<GroupId> targets;  // Of the orders in a row from this source, the latest last.
   };
   struct Site;
   class Plan;
@@ -64,8 +66,8 @@ class Balancer {
                                              Instant now) const;
   [[nodiscard]] bool may_move(const api::EventLoad& event, Instant now) const;
   [[nodiscard]] bool rests(api::EventId event, Duration rest, int most_repeats, Instant now) const;
-  // Where an order that has come to nothing sent the event.
-  [[nodiscard]] std::optional<GroupId> failed_target(api::EventId event, GroupId from) const;
+  // Where the orders that have come to nothing sent the event, the latest last.
+  [[nodiscard]] std::span<const GroupId> failed_targets(api::EventId event, GroupId from) const;
 
   Policy policy_;
   std::vector<Group> groups_;
