@@ -104,7 +104,8 @@ struct Client::Parts {
       net::wait_readable(endpoint.socket().fd(), std::min(resend_at, deadline));
       endpoint.receive(1, [&](GroupId /*group*/, const Datagram& datagram) {
         if (const auto part = unwrap<Part>(datagram.message); is_ours(part)) {
-          calls[part->call - first].on_part(*part);
+          // While an answer is arriving, asking for it again would only crowd its path.
+          if (calls[part->call - first].on_part(*part)) resend_at = net::now() + kResendAfter;
         } else if (const auto challenge = unwrap<Challenge>(datagram.message); is_ours(challenge)) {
           calls[challenge->call - first].on_challenge(*challenge);
           ask(challenge->call - first);

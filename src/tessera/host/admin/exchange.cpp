@@ -12,12 +12,12 @@ void Exchange::on_challenge(const Challenge& challenge) {
   ask_.ticket = challenge.ticket;
 }
 
-void Exchange::on_part(const Part& part) {
-  if (answer_) return;
+bool Exchange::on_part(const Part& part) {
+  if (answer_) return false;
   // A status is made afresh for each ask, so parts of two must not be mixed.
   if (std::exchange(assembling_, part.whole) != part.whole) parts_.clear();
-  parts_[part.number] = copy_of(part.bytes);
-  if (parts_.size() < part.count) return;
+  const bool is_new = parts_.try_emplace(part.number, copy_of(part.bytes)).second;
+  if (parts_.size() < part.count) return is_new && parts_.size() > 1;
 
   Bytes whole;
   for (const auto& [number, bytes] : parts_) append(whole, bytes);
@@ -25,6 +25,7 @@ void Exchange::on_part(const Part& part) {
   Reader reader(whole);
   if (!reader.get(answer.value, answer.error) || !reader.done())
     answer = {.error = "malformed answer"};
+  return false;
 }
 
 }  // namespace tessera::admin

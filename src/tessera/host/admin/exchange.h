@@ -16,7 +16,8 @@ class Exchange {
   [[nodiscard]] Bytes ask() const { return wrap(ask_); }
   // Both take only what is addressed to this call.
   void on_challenge(const Challenge& challenge);
-  void on_part(const Part& part);
+  // Returns whether the part has added to an answer that had begun, and is still incomplete.
+  bool on_part(const Part& part);
 
   [[nodiscard]] const std::optional<Answered<Bytes>>& answer() const { return answer_; }
 

@@ -23,6 +23,10 @@ constexpr Duration kReadTimeout = 5s;
 constexpr Duration kElectionPatience = 5s;
 // A replica seals answers on the thread that also replicates, so bursts must stay short.
 constexpr size_t kMaxReadsInFlight = 8;
+// Pieces that take longer are asked for again in smaller ones, which grow back slowly.
+constexpr Duration kPiecePatience = 1s;
+constexpr uint64_t kLeastPieceBytes = kKiB;
+constexpr uint64_t kRoundsToGrow = 256;
 
 // This replica will not do, but another may.
 class SourceFailed : public std::runtime_error {
@@ -58,27 +62,48 @@ class Source {
 
   void read(std::optional<uint32_t> file, uint64_t size,
             const std::function<void(uint64_t offset, ByteView piece)>& take) {
+    Instant progressed = net::now();
     for (uint64_t offset = 0; offset < size;) {
-      std::vector<admin::ReadBackup> reads;
-      for (; offset < size && reads.size() < window_; offset += reads.back().size) {
-        const auto piece = std::min<uint64_t>(admin::ReadBackup::kMaxBytes, size - offset);
-        reads.push_back({opened_.id, file, offset, static_cast<uint32_t>(piece)});
+      for (admin::Answered<Bytes>& answer : read_some(file, offset, size)) {
+        if (answer.timed_out && net::now() < progressed + kReadTimeout) break;
+        const Bytes piece = value_of(std::move(answer));
+        if (piece.empty()) throw SourceFailed("a file is shorter than it was listed");
+        take(std::exchange(offset, offset + piece.size()), piece);
+        progressed = net::now();
       }
-      const Instant asked = net::now();
-      auto answers = admin_.call_each(target_, reads, kReadTimeout);
-      // A resend means that a queue overflowed on the way.
-      const bool resent = net::now() - asked >= admin::Client::kResendAfter;
-      window_ = std::clamp<size_t>(resent ? window_ / 2 : window_ + 1, 1, kMaxReadsInFlight);
-      for (size_t i = 0; i < reads.size(); ++i)
-        take(reads[i].offset, value_of(std::move(answers[i])));
     }
   }
 
  private:
+  // Consecutive pieces from `offset` on.
+  std::vector<admin::Answered<Bytes>> read_some(std::optional<uint32_t> file, uint64_t offset,
+                                                uint64_t size) {
+    std::vector<admin::ReadBackup> reads;
+    for (; offset < size && reads.size() < window_; offset += reads.back().size)
+      reads.push_back(
+          {opened_.id, file, offset, static_cast<uint32_t>(std::min(piece_bytes_, size - offset))});
+    const Instant asked = net::now();
+    auto answers = admin_.call_each(
+        target_, reads, piece_bytes_ > kLeastPieceBytes ? kPiecePatience : kReadTimeout);
+    // A resend means that a queue overflowed on the way.
+    const bool resent = net::now() - asked >= admin::Client::kResendAfter;
+    window_ = std::clamp<size_t>(resent ? window_ / 2 : window_ + 1, 1, kMaxReadsInFlight);
+    // An answer comes in one burst, so a queue that is shorter drops the same end each time.
+    if (std::ranges::any_of(answers, &admin::Answered<Bytes>::timed_out)) {
+      piece_bytes_ = std::max(piece_bytes_ / 4, kLeastPieceBytes);
+      rounds_in_time_ = 0;
+    } else if (++rounds_in_time_ % kRoundsToGrow == 0) {
+      piece_bytes_ = std::min<uint64_t>(2 * piece_bytes_, admin::ReadBackup::kMaxBytes);
+    }
+    return answers;
+  }
+
   admin::Client& admin_;
   admin::Target target_;
   admin::OpenedBackup opened_;
   size_t window_ = 1;
+  uint64_t piece_bytes_ = admin::ReadBackup::kMaxBytes;
+  uint64_t rounds_in_time_ = 0;
 };
 
 // A read is ordered after everything that was confirmed before it, whatever it finds. No replica's
