@@ -84,6 +84,21 @@ def test_an_interrupted_add_group_can_be_finished():
     cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
 
 
+def test_an_add_group_that_was_cut_short_after_it_changed_the_file_can_be_repeated():
+    cluster = Cluster.up(replicas=1)
+    cluster("add-group", addresses(1, 1))
+    shutil.rmtree(cluster.data(1, 0))
+    done = cluster("add-group", addresses(1, 1), check=False)
+    promise(done.returncode == 0 and len(cluster.groups()) == 2, done)
+    cluster.start_all()
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    # Empty founders of a group that has begun could sell its seats again.
+    other = copy_folder(cluster, "other")
+    done = other("add-group", addresses(1, 1), check=False)
+    promise(done.returncode == 1 and "has begun" in done.stderr, done)
+    promise(not other.data(1, 0).exists(), "it has written a founder")
+
+
 def test_a_group_that_was_founded_unannounced_makes_itself_known():
     """As by an earlier release. It has no event, and group 0's own file lacks it."""
     cluster = Cluster.init(groups=2, replicas=1)

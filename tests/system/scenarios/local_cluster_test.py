@@ -61,5 +61,16 @@ def test_up_starts_a_replica_that_was_still_ending():
     promise(up.wait(PATIENCE_S) == 0, "it gave up on a replica that it had not started")
 
 
+def test_up_passes_over_a_group_whose_retirement_did_not_mark_the_file():
+    tessera("cluster", "up", "local", "--groups", 2, "--replicas", 1)
+    file = Path("local/cluster.toml")
+    unmarked = file.read_text()
+    tessera("group", "retire", 1, "-c", file)
+    file.write_text(unmarked)
+    tessera("cluster", "down", "local")
+    done = tessera("cluster", "up", "local", check=False)
+    promise(done.returncode == 0 and "tessera group retire 1" in done.stderr, done)
+
+
 if __name__ == "__main__":
     scenario.main()

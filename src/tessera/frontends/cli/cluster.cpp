@@ -5,6 +5,7 @@
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/founding_flags.h"
 #include "tessera/frontends/gateway/gateway.h"
+#include "tessera/host/client/roster.h"
 #include "tessera/host/config/layout.h"
 #include "tessera/host/os/lock.h"
 #include "tessera/tools/cluster/detached.h"
@@ -26,6 +27,31 @@ struct UpFlags {
   std::vector<uint16_t> gateway_ports{gateway::kDefaultPort, 0};
 };
 
+// A retirement that was cut short may have deleted a group's files, and left it in the cluster
+// file.
+void start_replicas(const cluster::DetachedCluster& processes, const fs::path& file,
+                    bool allow_faults) {
+  try {
+    processes.start_replicas(allow_faults);
+  } catch (const std::runtime_error&) {
+    const client::Options options = client::load_options(file, KeyKind::kOperator);
+    const client::Reply reply = client::Client(options).call(
+        {.command = api::ReadGroup{}, .timeout = client::kBriefTimeout});
+    const auto* info = reply.get<api::GroupInfo>();
+    std::vector<GroupId> retired =
+        info != nullptr ? info->roster.inherited : std::vector<GroupId>();
+    std::erase_if(retired, [&groups = options.cluster.groups](GroupId group) {
+      return group >= groups.size() || groups[group].retired;
+    });
+    if (retired.empty()) throw;
+    processes.start_replicas(allow_faults, retired);
+    for (const GroupId group : retired)
+      fmt::print(stderr,
+                 "Warning: group {0} has retired. To finish that: tessera group retire {0}\n",
+                 group);
+  }
+}
+
 void up(const UpFlags& flags, bool describes_cluster) {
   const fs::path file = config::cluster_file_in(flags.folder);
   fs::create_directories(flags.folder);
@@ -41,7 +67,7 @@ void up(const UpFlags& flags, bool describes_cluster) {
   const cluster::DetachedCluster processes(flags.folder);
   std::string url;
   try {
-    processes.start_replicas(flags.allow_faults);
+    start_replicas(processes, file, flags.allow_faults);
     url = processes.start_gateway(flags.gateway_ports);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}\nTo stop those that started: tessera cluster down {}",

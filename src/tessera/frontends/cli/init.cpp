@@ -53,7 +53,8 @@ void add_group(const AddGroupFlags& flags) {
         // Before an upgrade is finished, the new group too must be able to go back.
         admin::Client asker(options.cluster, options.keys);
         const uint8_t format = admin::format_of(asker, 0, 10s);
-        client::claim_last_group(client, wanted, format);
+        client::claim_last_group(client, wanted, format,
+                                 wanted.groups.size() == options.cluster.groups.size());
         return format;
       });
   fmt::print("Added group {} to {}.\n", grown.groups.size() - 1, file);
@@ -79,6 +80,7 @@ void print_founders(const std::filesystem::path& file, const config::Cluster& cl
 }
 
 void warn_of_unresolved(const config::Cluster& cluster) {
+  std::fflush(stdout);  // A name server may take seconds.
   net::Atlas atlas(cluster);
   atlas.await_names();
   for (const config::Group& group : cluster.groups) {

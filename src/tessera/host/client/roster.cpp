@@ -59,7 +59,8 @@ void require_every_group_heard_of(Client& client, const config::Cluster& file) {
   if (const auto* info = reply.get<api::GroupInfo>()) compare(info->roster, file);
 }
 
-void claim_last_group(Client& client, const config::Cluster& grown, uint8_t format) {
+void claim_last_group(Client& client, const config::Cluster& grown, uint8_t format,
+                      bool was_listed) {
   const auto group = static_cast<GroupId>(grown.groups.size() - 1);
   api::ClaimGroup claim{{group, grown.groups[group].names}};
   claim.format = api::format_as_named(format);
@@ -67,8 +68,13 @@ void claim_last_group(Client& client, const config::Cluster& grown, uint8_t form
   if (reply.outcome == Outcome::kDone) return;
   if (reply.is(api::Status::kInvalid))
     throw std::runtime_error("group 0 has just switched its format. Repeat the command");
-  throw std::runtime_error(reply.result ? describe_lack(read_roster(client), group)
-                                        : silence_of(reply));
+  if (!reply.result) throw std::runtime_error(silence_of(reply));
+  if (was_listed)
+    throw std::runtime_error(
+        fmt::format("group {} has these addresses, and has begun or been written off, so it cannot "
+                    "be founded again",
+                    group));
+  throw std::runtime_error(describe_lack(read_roster(client), group));
 }
 
 bool send_write_off(Client& client, GroupId to, const api::WriteOffGroup& command) {

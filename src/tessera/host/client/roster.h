@@ -21,8 +21,10 @@ api::Roster require_every_group(Client& client, const config::Cluster& file);
 void require_every_group_heard_of(Client& client, const config::Cluster& file);
 
 // Takes the number of the last group of `grown`, which is to begin in `format`. Throws too if the
-// cluster has given that number out, or group 0 has another format.
-void claim_last_group(Client& client, const config::Cluster& grown, uint8_t format);
+// cluster has given that number out, or group 0 has another format. `was_listed` says that the
+// cluster file already has the group.
+void claim_last_group(Client& client, const config::Cluster& grown, uint8_t format,
+                      bool was_listed);
 
 // Has group 0 answer from now on for a group that it has not accepted. Throws if it has.
 // `accept_loss` and the count of lost events are for compat/client/older_groups.h.

@@ -34,7 +34,8 @@ Daemon DetachedCluster::daemon(const std::string& name) const {
   return Daemon(folder_ / kPidFolder / (name + ".pid"));
 }
 
-void DetachedCluster::start_replicas(bool allow_faults) const {
+void DetachedCluster::start_replicas(bool allow_faults,
+                                     const std::vector<GroupId>& left_out) const {
   const fs::path file = config::cluster_file_in(folder_);
   admin::Client admin(
       config::load_cluster(file),
@@ -52,8 +53,12 @@ void DetachedCluster::start_replicas(bool allow_faults) const {
     daemon_of(target).start(launch);
     return true;
   };
-  for (const admin::Target target : admin.all_targets()) runs_or_starts(target);
-  wait_until_ready(admin, folder_, admin.all_targets(), kStartTimeout, runs_or_starts);
+  std::vector<admin::Target> targets = admin.all_targets();
+  std::erase_if(targets, [&](admin::Target target) {
+    return std::ranges::count(left_out, target.group) > 0;
+  });
+  for (const admin::Target target : targets) runs_or_starts(target);
+  wait_until_ready(admin, folder_, targets, kStartTimeout, runs_or_starts);
 }
 
 std::string DetachedCluster::start_gateway(const std::vector<uint16_t>& ports) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/host/admin/client.h"
+#include "tessera/replication/wire/ids.h"
 #include "tessera/tools/cluster/process.h"
 
 namespace tessera::cluster {
@@ -12,7 +13,8 @@ class DetachedCluster {
 
   // Starts those replicas of the folder's cluster that are not running, and waits until all are
   // ready.
-  void start_replicas(bool allow_faults) const;
+  // It passes over the groups that are `left_out`.
+  void start_replicas(bool allow_faults, const std::vector<GroupId>& left_out = {}) const;
   // Starts a gateway on the first of `ports` that works, unless one is running. Returns its URL,
   // which is also in the folder's gateway.url.
   [[nodiscard]] std::string start_gateway(const std::vector<uint16_t>& ports) const;

@@ -46,7 +46,7 @@ config::Cluster found_cluster(const fs::path& cluster_file, std::vector<config::
 config::Cluster found_group(const fs::path& cluster_file, config::Group group,
                             const std::function<uint8_t(const config::Cluster&)>& claim) {
   return config::edit_cluster(cluster_file, [&](config::Cluster& cluster) {
-    cluster.groups.push_back(std::move(group));
+    if (cluster.groups.back().names != group.names) cluster.groups.push_back(std::move(group));
     config::validate(cluster);
     const uint8_t format = claim(cluster);
     found_replicas(cluster_file, cluster, cluster.groups.size() - 1, storage::Stage::kFounded,

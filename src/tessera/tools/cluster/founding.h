@@ -17,8 +17,9 @@ config::Cluster found_cluster(const std::filesystem::path& cluster_file,
                               const config::Keys& keys = config::generate_keys(),
                               storage::Stage stage = storage::Stage::kFounded);
 
-// Makes one more group's data directories beside the file, and adds the group to the file. First
-// `claim` sees what the file would be, and may throw. It returns the format to begin in.
+// Makes one more group's data directories beside the file, and adds the group to the file unless an
+// earlier try has. First `claim` sees what the file would be, and may throw. It returns the format
+// to begin in.
 config::Cluster found_group(const std::filesystem::path& cluster_file, config::Group group,
                             const std::function<uint8_t(const config::Cluster&)>& claim);
 
