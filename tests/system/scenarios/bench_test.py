@@ -4,13 +4,15 @@ import http.client
 import http.server
 import json
 import shutil
+import signal
 import threading
+import time
 from contextlib import closing
 from pathlib import Path
 
 import scenario
 from rig import Cluster, ip_of
-from scenario import PATIENCE_S, eventually, promise
+from scenario import PATIENCE_S, eventually, known_issue, promise
 
 WORKLOAD = """duration_s = 2
 users = 1000
@@ -78,6 +80,23 @@ def test_it_passes_an_event_that_a_retired_groups_heir_created():
     shutil.copy(cluster.file, "new.toml")
     Path("new.toml").replace(blind)
     promise(bench.wait(3 * PATIENCE_S) == 0, (cluster.folder / "bench.out").read_text())
+
+
+@known_issue
+def test_it_passes_an_outage_in_format_3_before_a_switch():
+    cluster = Cluster.up(replicas=1, flags=("--log-format", 3))
+    Path("load.toml").write_text(WORKLOAD)
+    bench = cluster.spawn("bench", "bench", "load.toml", "--config", cluster.file, "--rate", 200,
+                          "--set", "duration_s=10", "--timeout", 30, "--report", "report.json")
+    eventually(lambda: cluster.status()[0].get("last_index", 0) > 60, "the load")
+    cluster.processes[0, 0].send_signal(signal.SIGSTOP)
+    time.sleep(5.5)  # The outage. Holds stand still in one of over 5 s.
+    cluster.processes[0, 0].send_signal(signal.SIGCONT)
+    cluster.wait_ready()
+    cluster("upgrade", "finish")
+    bench.wait(3 * PATIENCE_S)
+    check = json.loads(Path("report.json").read_text())["check"]
+    promise(check["ok"], check)
 
 
 if __name__ == "__main__":
