@@ -79,6 +79,44 @@ TEST(Space, ADroppedEventLeavesTheDiskWithinTwoCheckpoints) {
   EXPECT_EQ(contents_of(*store.view(), Key::of_event(2, 0)).size(), kValues / 8);
 }
 
+// An ordinary compaction has dropped the keys, but a live value pins the file of their values.
+TEST(Space, WhatWasErasedBeforeARestartLeavesTheDiskAfterACheckpoint) {
+  const Scratch temp;
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.write_buffer_size = 256 * kMiB;
+  options.enable_blob_files = true;
+  rocksdb::DB* db = nullptr;
+  throw_if_failed(rocksdb::DB::Open(options, temp / "state", &db));
+  const std::unique_ptr<rocksdb::DB> owner(db);
+  const auto blob_bytes = [&] {
+    uint64_t bytes = 0;
+    EXPECT_TRUE(db->GetIntProperty(rocksdb::DB::Properties::kLiveBlobFileSize, &bytes));
+    return bytes;
+  };
+  for (int i = 0; i < 80; ++i) {
+    throw_if_failed(db->Put({}, "dead" + std::to_string(i), std::string(kMiB, 'x')));
+  }
+  throw_if_failed(db->Put({}, "live", "kept"));
+  throw_if_failed(db->Flush({}));
+  throw_if_failed(db->DeleteRange({}, db->DefaultColumnFamily(), "d", "e"));
+  throw_if_failed(db->CompactRange({}, nullptr, nullptr));
+  ASSERT_GT(blob_bytes(), 80 * kMiB);
+
+  FirstFailure failure;
+  Reclaimer reclaimer(*db, failure, [] { return UINT64_MAX; });
+  reclaimer.after_commit();
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
+  while (blob_bytes() > kMiB) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  std::string value;
+  throw_if_failed(db->Get({}, "live", &value));
+  EXPECT_EQ(value, "kept");
+}
+
 // Fills the disk as a compaction begins, and lets that go on once the room has been looked at
 // twice.
 struct FillingDisk final : rocksdb::EventListener {

@@ -138,6 +138,11 @@ void Reclaimer::run() {
   pthread_setname_np(pthread_self(), "rewrite");
   std::unique_lock lock(mutex_);
   while (!stopped_) {
+    // The estimate starts from nothing at each start, and is low for busy events. RocksDB's own
+    // count lasts, but has only what its compactions have come across.
+    if (std::exchange(committed_, false)) {
+      dead_bytes_ = std::max(dead_bytes_, property(Properties::kLiveBlobFileGarbageSize));
+    }
     if (rewrite_due()) {
       const rocksdb::Status status = rewrite(lock, kLeastRoomBytes);
       if (!status.IsManualCompactionPaused()) throw_if_failed(status);
@@ -169,19 +174,9 @@ void Reclaimer::after_commit() {
   {
     const std::lock_guard lock(mutex_);
     dead_bytes_ += std::exchange(unpinning_bytes_, std::exchange(pinned_bytes_, 0));
+    committed_ = true;
   }
   changed_.notify_one();
-  steer_blob_collection();
-}
-
-// For what the estimate misses, such as ranges erased before a restart. Ordinary compactions then
-// move live values out of old blob files, while half of those files is garbage.
-void Reclaimer::steer_blob_collection() {
-  const bool worth_it = property(Properties::kLiveBlobFileGarbageSize) >=
-                        std::max(kLeastDeadBytes, property(Properties::kLiveBlobFileSize) / 2);
-  if (worth_it == std::exchange(collecting_blobs_, worth_it)) return;
-  throw_if_failed(
-      db_.SetOptions({{"enable_blob_garbage_collection", worth_it ? "true" : "false"}}));
 }
 
 }  // namespace tessera::state

@@ -59,7 +59,6 @@ class Reclaimer {
   [[nodiscard]] bool rewrite_due() const;
   void run();
   rocksdb::Status rewrite(std::unique_lock<std::mutex>& lock, uint64_t least_room);
-  void steer_blob_collection();
 
   rocksdb::DB& db_;
   FirstFailure& failure_;
@@ -67,11 +66,11 @@ class Reclaimer {
   // Views pin what this commit erases, and may still pin what the last one did.
   uint64_t pinned_bytes_ = 0;
   uint64_t unpinning_bytes_ = 0;
-  bool collecting_blobs_ = false;
 
   std::mutex mutex_;  // For the rest.
   std::condition_variable changed_;
   uint64_t dead_bytes_ = 0;  // An estimate.
+  bool committed_ = false;   // Since the thread last looked.
   std::optional<Shredded> shredded_;
   std::minstd_rand random_{std::random_device()()};
   double patience_ = 0.8;

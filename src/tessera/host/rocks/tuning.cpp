@@ -100,7 +100,6 @@ void spare_the_disk(rocksdb::Options& options) {
   options.compression = rocksdb::kNoCompression;
   options.enable_blob_files = true;
   options.min_blob_size = kLargeValueBytes;
-  options.blob_garbage_collection_age_cutoff = 0.5;
   options.bytes_per_sync = kMiB;
   options.allow_fallocate = false;
   options.max_manifest_file_size = 16 * kMiB;
