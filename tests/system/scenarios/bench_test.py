@@ -87,7 +87,8 @@ def test_it_passes_an_outage_in_format_3_before_a_switch():
     cluster = Cluster.up(replicas=1, flags=("--log-format", 3))
     Path("load.toml").write_text(WORKLOAD)
     bench = cluster.spawn("bench", "bench", "load.toml", "--config", cluster.file, "--rate", 200,
-                          "--set", "duration_s=10", "--timeout", 30, "--report", "report.json")
+                          "--set", "duration_s=10", "--set", "inventory.hold_ttl_s=2",
+                          "--timeout", 30, "--report", "report.json")
     eventually(lambda: cluster.status()[0].get("last_index", 0) > 60, "the load")
     cluster.processes[0, 0].send_signal(signal.SIGSTOP)
     time.sleep(5.5)  # The outage. Holds stand still in one of over 5 s.
