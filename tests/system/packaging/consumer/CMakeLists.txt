@@ -12,3 +12,6 @@ endif()
 
 add_executable(consumer main.cpp)
 target_link_libraries(consumer PRIVATE tessera::client)
+
+add_library(shared_consumer SHARED main.cpp)
+target_link_libraries(shared_consumer PRIVATE tessera::client)
