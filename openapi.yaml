@@ -13,7 +13,8 @@ info:
     of the event's group. A load balancer may route by it.
 
     Money is in minor units. IDs are strings. Unknown fields and nulls in requests are errors.
-    So is a JSON number of 2^53 or more, which may have been rounded. A POST other than
+    So is a JSON number of 2^53 or more, which may have been rounded. A `maxLength` counts the
+    bytes of UTF-8. A POST other than
     pause, resume and erase-payload needs `Content-Length`, even if that is 0, or a chunked body.
 servers:
   - url: http://127.0.0.1:8080
@@ -43,7 +44,10 @@ paths:
               required: [buyer]
               additionalProperties: false
               properties:
-                buyer: {$ref: "#/components/schemas/Decimal"}
+                buyer:
+                  anyOf:
+                    - $ref: "#/components/schemas/Decimal"
+                    - {type: integer, minimum: 0, maximum: 9007199254740991}
                 seats: {$ref: "#/components/schemas/SeatLabels"}
                 best:
                   type: object
@@ -403,7 +407,7 @@ paths:
                 name: {type: string, minLength: 1, maxLength: 200}
                 manifest: {$ref: "#/components/schemas/Manifest"}
                 expected_demand: {type: integer, description: In any unit that all events share}
-                group: {type: integer, description: Without it the least loaded group is chosen}
+                group: {type: integer, description: "Without it, the group with the least expected demand if the event has one, and otherwise with the fewest events"}
       responses:
         "200": {$ref: "#/components/responses/DryRun"}
         "201": {$ref: "#/components/responses/Created"}
@@ -908,8 +912,8 @@ components:
       in: path
       required: true
       description: >
-        The event's name or ID. If an archived event had the name before, a write with a key, and
-        archiving, need the ID.
+        The event's name or ID. If an archived event had the name before, archiving needs the ID, and so
+        does any request with a key, a cursor or an order's number.
       schema: {type: string}
     Channel: {name: channel, in: path, required: true, schema: {type: string, maxLength: 64}}
     Hold: {name: hold, in: path, required: true, schema: {$ref: "#/components/schemas/HoldId"}}

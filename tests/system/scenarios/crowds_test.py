@@ -169,7 +169,8 @@ def test_a_slow_upload_hears_its_refusal():
     promise(seller("POST", "/v1/imports?name=big", slowly())[0] == 403, "it got no answer")
 
 
-def test_a_pool_may_work_through_its_handshakes_in_turn():
+def with_tls():
+    """Starts a gateway, and returns a context that trusts it."""
     cluster = with_gala()
     system("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=t",
            "-keyout", "tls.key", "-out", "tls.crt", capture_output=True)
@@ -178,6 +179,36 @@ def test_a_pool_may_work_through_its_handshakes_in_turn():
     eventually(lambda: "listening" in Path(cluster.folder, "gateway.out").read_text())
     context = ssl.create_default_context(cafile="tls.crt")
     context.check_hostname = False
+    return context
+
+
+def test_buyers_do_not_shield_stalled_handshakes():
+    context = with_tls()
+
+    def stall():
+        peer = socket.create_connection(("127.0.0.1", 8080))
+        peer.sendall(b"\x16\3\1")
+        return peer
+
+    # The buyers have the last turns, and one finishes every 100 ms while more peers wait.
+    stalled = [stall() for _ in range(824)]
+    buyers = [context.wrap_socket(socket.create_connection(("127.0.0.1", 8080)),
+                                  do_handshake_on_connect=False) for _ in range(200)]
+    for buyer in buyers:
+        buyer.setblocking(False)
+        with suppress(ssl.SSLWantReadError):
+            buyer.do_handshake()
+    stalled += [stall() for _ in range(1200)]
+    for buyer in buyers:
+        if select.select(stalled[:100], [], [], 0.1)[0]:
+            return
+        with suppress(OSError):
+            buyer.do_handshake()
+    promise(False, "those that stalled kept their turns")
+
+
+def test_a_pool_may_work_through_its_handshakes_in_turn():
+    context = with_tls()
     pool = [context.wrap_socket(socket.create_connection(("127.0.0.1", 8080)),
                                 do_handshake_on_connect=False) for _ in range(1400)]
 

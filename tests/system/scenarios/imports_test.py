@@ -1,5 +1,10 @@
 """Manifests and baskets, as programs send them to the gateway."""
 
+import itertools
+import signal
+import threading
+import time
+
 import scenario
 from rig import Cluster
 from scenario import promise
@@ -46,6 +51,32 @@ def test_a_basket_may_have_standing_places_and_no_seats():
     basket = {"buyer": "7", "seats": [], "standing": {"pool": "Floor", "count": 2}}
     status, held = web("POST", "/v1/events/gala/holds", basket)
     promise(status == 201 and held["total"] == 4000, held)
+
+
+def test_a_read_that_is_run_again_keeps_to_its_groups_format():
+    cluster = Cluster.up(flags=("--log-format", 4))
+    web = cluster.gateway("--call-timeout-ms", 1000 * scenario.PATIENCE_S)
+
+    def hiccup():  # So that others step in for a replier.
+        for replica in itertools.cycle(range(3)):
+            for how in (signal.SIGSTOP, signal.SIGCONT):
+                cluster.processes[0, replica].send_signal(how)
+                time.sleep(0.04)
+
+    threading.Thread(target=hiccup, daemon=True).start()
+    for number in range(60):
+        status, answer = web("POST", f"/v1/imports?name=e{number}",
+                             "section,row,seat,price\nS,A,1,10\n", f"key-{number}")
+        promise(status == 201 or answer["outcome"] == "unknown", answer)
+
+
+@scenario.known_issue
+def test_a_file_in_another_currency_is_no_retry():
+    web = Cluster.up(replicas=1).gateway()
+    statuses = [web("POST", "/v1/imports?name=gala", f"section,row,seat,price ({code})\nS,A,1,10",
+                    "key")[0] for code in ("EUR", "USD")]
+    assert statuses[0] == 201
+    promise(statuses[1] != 201, "it was called done")
 
 
 if __name__ == "__main__":

@@ -201,6 +201,11 @@ TEST(Totals, ANamedRowMayBeAsLongAsABox) {
   EXPECT_EQ(problems("Section,Row,From,To\nBox,A,1,4\nBox,B,1,4\nBalcony,Front,1,8"), "");
 }
 
+// A known issue: it is a real row.
+TEST(Totals, ALoneNumberedRowAsLongAsASectionIsExpectedToBeRefused) {
+  EXPECT_SAYS("Section,Row,From,To\nBox,A,1,4\nBox,B,1,4\nGallery,5,1,8", "looks like a total");
+}
+
 TEST(Rivals, NoSeatSellsThatAColumnRulesOut) {
   for (const std::string rest :
        {"Except\nS,A,1,13,13", "Missing seats\nS,A,1,13,13", "Excluded seats\nS,A,1,13,1-13",
