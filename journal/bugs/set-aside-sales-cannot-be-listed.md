@@ -6,6 +6,6 @@ An outside tester (a model) found it. Its script is `hosts-7`.
 
 **Cause.** It needed an identity, which a set-aside folder lacks.
 
-**Fix.** `dump-log` prints every frame that can still be read there, trimmed ones included. For orders that are only in the checkpoint, see the runbook.
+**Fix.** `dump-log` prints every frame that can still be read there, trimmed ones included. Under load the log holds only seconds, so `--orders` prints the orders in the checkpoint. That needs the service key, and reads a copy, since opening a state changes its files.
 
-**Test.** `scenarios.wrong_directory.files_that_lost_their_identity_can_be_listed_and_brought_back`.
+**Test.** `scenarios.wrong_directory.files_that_lost_their_identity_can_be_listed_and_brought_back` and `the_orders_of_a_set_aside_checkpoint_can_be_listed`.

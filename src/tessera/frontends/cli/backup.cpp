@@ -9,9 +9,11 @@
 #include "tessera/host/config/layout.h"
 #include "tessera/host/storage/data_directory.h"
 #include "tessera/host/storage/real_disk.h"
+#include "tessera/tickets/json/results.h"
 #include "tessera/tools/audit/log_printer.h"
 #include "tessera/tools/backup/draft_folder.h"
 #include "tessera/tools/backup/restore.h"
+#include "tessera/tools/backup/stored_orders.h"
 #include "tessera/tools/backup/take.h"
 
 namespace tessera::cli {
@@ -121,11 +123,23 @@ void add_restore(CLI::App& app) {
   });
 }
 
+void print_orders(api::EventId event, const api::SeatIndex& index, const api::OrderPage& page) {
+  json::Object written = json::make_object();
+  json::write_result(written, page, {}, &index);
+  for (json::Value& order : written.at("orders").as_array()) {
+    order.as_object()["event"] = json::event_text(event);
+    std::cout << json::to_text(order.as_object()) << '\n';
+  }
+  if (!std::cout.flush()) throw std::runtime_error("cannot write the output");
+}
+
 void add_dump_log(CLI::App& app) {
   struct Flags {
     std::string folder;
     std::optional<std::filesystem::path> marks;
     bool bytes = false;
+    bool orders = false;
+    ClusterFlags cluster;
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& command =
@@ -137,7 +151,17 @@ void add_dump_log(CLI::App& app) {
       "--marks", [flags](const std::string& folder) { flags->marks = folder; },
       "Its marks folder, to check that the log is complete");
   command.add_flag("--bytes", flags->bytes, "Add commands and payloads, in base64");
+  command.add_flag("--orders", flags->orders,
+                   "Print the checkpoint's orders instead. It needs a replica's keys");
+  flags->cluster.add_to(command);
   command.callback([flags] {
+    if (flags->orders) {
+      backup::DraftFolder::remove_all_on_signals();
+      const config::Keys keys =
+          config::load_keys(flags->cluster.key_folder(), config::Holder::kReplica);
+      return backup::read_stored_orders(flags->folder, keys.service_secret(),
+                                        std::filesystem::temp_directory_path(), print_orders);
+    }
     storage::RealDisk disk(storage::RealDisk::Writes::kNone);
     audit::LogPrinter printer(std::cout, flags->bytes);
     const storage::FoundLog log = storage::inspect_log(
