@@ -2,6 +2,7 @@
 #include <rocksdb/db.h>
 #include <sys/resource.h>
 
+#include <future>
 #include <thread>
 
 #include "host/config/scratch.h"
@@ -266,6 +267,18 @@ TEST_F(Damage, NoExportGivesTheEndOfADamagedFile) {
       EXPECT_TRUE(backend->found_damage());
     }
   }
+}
+
+TEST_F(Damage, IsNotTakenFromAManifestThatGrowsWhileItIsChecked) {
+  const auto backend = open_rocks_backend(temp_ / "good");
+  auto commits = std::async(std::launch::async, [&] {
+    for (uint8_t round = 3; round < 30; ++round) commit_round(backend, round);
+  });
+  while (commits.wait_for(1ms) != std::future_status::ready) {
+    ASSERT_NO_THROW(backend->verify());
+    ASSERT_NO_THROW(backend->check_files());
+  }
+  commits.get();
 }
 
 TEST_F(Damage, AnExportChecksWhatItReadsAgain) {

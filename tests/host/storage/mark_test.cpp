@@ -1,6 +1,8 @@
 // Marks that are copied or moved, founders that ask their group, and the operator's way out.
 #include "tessera/host/storage/mark.h"
 
+#include <algorithm>
+
 #include "host/storage/rig.h"
 
 namespace tessera::storage {

@@ -137,8 +137,11 @@ TEST_F(Rollbacks, ThatAPeerRemembersWaitForAWitness) {
 TEST_F(Rollbacks, ThatAPeerRemembersGoOnAtTheOperatorsWord) {
   expose_the_rollback();
   cluster->stop({0, c});
-  const Ran vouched =
-      run({"vouch", "-g", "0", "-r", std::to_string(c), "--yes", "--stopped", "0,1,2,3,4"});
+  std::vector<std::string> vouch{"vouch", "-g0", "-r" + std::to_string(c), "--yes",
+                                 "--stopped=0,1,2,3,4"};
+  EXPECT_TRUE(mentions(run(vouch).output, "--accept-loss"));
+  vouch.emplace_back("--accept-loss");
+  const Ran vouched = run(vouch);
   ASSERT_EQ(vouched.code, 0) << vouched.output;
   restart({c});
   await_ready({a, b, c});

@@ -13,6 +13,7 @@
 #include "tessera/host/admin/procedures.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/os/clock.h"
+#include "tessera/host/server/other_replicas.h"
 
 namespace tessera::cli {
 namespace {
@@ -94,6 +95,25 @@ void warn_of_left_names(std::vector<Row>& rows) {
   }
 }
 
+// An earlier incarnation never gets the entry that withdrew its vote, so it reports itself a voter.
+void warn_of_withdrawn_votes(std::vector<Row>& rows) {
+  std::map<GroupId, server::Statuses> groups;
+  for (const Row& row : rows) {
+    if (row.status.value) groups[row.target.group][row.target.replica] = *row.status.value;
+  }
+  for (Row& row : rows) {
+    if (!row.status.value || row.ready()) continue;
+    const admin::Status& status = *row.status.value;
+    const Membership& own = status.report.membership;
+    const Membership newest = server::newest_members(groups[row.target.group]);
+    if (newest.since > own.since && own.votes(row.target.replica, status.incarnation) &&
+        !newest.votes(row.target.replica, status.incarnation)) {
+      row.warnings.emplace_back(
+          "the group has withdrawn its vote, so it counts in no majority until a leader admits it");
+    }
+  }
+}
+
 // The newest that any replica of each group has committed. One that has just begun cannot tell.
 std::map<GroupId, uint8_t> formats_in(const std::vector<Row>& rows) {
   std::map<GroupId, uint8_t> formats;
@@ -154,6 +174,7 @@ std::vector<Row> survey(const ClusterFlags& flags) {
     rows.push_back(std::move(row));
   }
   warn_of_left_names(rows);
+  warn_of_withdrawn_votes(rows);
   warn_of_old_releases(rows);
   return rows;
 }

@@ -184,7 +184,7 @@ Instant Life::turn(bool data_ready, bool control_ready) {
   if (rejoin_reason_) throw MustRejoin(*rejoin_reason_);
   link_.flush(replica_.leads());  // First, since the followers' disks start later than this one.
   log_.flush();
-  // The one time that this thread waits for the disk. Its peers have been warned by now.
+  // This thread may wait for the disk, since its peers have been warned by now.
   if (divergence_) host_.directory.record_divergence(std::move(*divergence_));
   divergence_.reset();
   return due == kNever ? kNever : now + (std::max(due, replicas_now) - replicas_now);
@@ -229,7 +229,13 @@ void Life::role_changed(Role role, Term term, std::string_view reason) {
 
 void Life::note(std::string_view event) { spdlog::info("{}", event); }
 
-void Life::proof_changed(Proof proof) { host_.directory.set_proof(proof); }
+void Life::proof_changed(Proof proof) {
+  host_.directory.set_proof(proof);
+  if (proof == Proof::kNewest) machine_.in_background([this] { host_.directory.forget_lack(); });
+}
+
+// It takes no part for now, so it may wait for the disk.
+void Life::shown_short(std::string_view reason) { host_.directory.record_lack(reason); }
 
 void Life::pledge_wanted(uint8_t format) {
   machine_.in_background([this, format] {

@@ -29,6 +29,7 @@ class Life final : private Observer {
   void note(std::string_view event) override;
   void proof_changed(Proof proof) override;
   void pledge_wanted(uint8_t format) override;
+  void shown_short(std::string_view reason) override;
   void must_rejoin(std::string_view reason) override;
   void diverged(std::string_view reason) override;
 

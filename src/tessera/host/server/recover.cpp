@@ -130,11 +130,15 @@ Loaded load_files(const storage::Path& state, const storage::LogSource& read_log
 
 std::string try_start(const Options& options, const storage::Path& state,
                       const storage::LogSource& read_log) {
-  const bool had_state = std::filesystem::exists(state);
+  // An empty state that stayed behind would be in the way of a new copy, and pass a second try.
+  const bool has_state = state::count_states(state) > 0;
+  const storage::Path stand_in = storage::Path(state) += ".trial";
   // It may be the only copy that is left, so all of it is read.
-  std::string problem = damage_met_by(
-      [&] { load_files(state, read_log, options, {.verified_first_bytes = UINT64_MAX}); });
-  if (!had_state) std::filesystem::remove_all(state);  // It would be in the way of a new copy.
+  std::string problem = damage_met_by([&] {
+    load_files(has_state ? state : stand_in, read_log, options,
+               {.verified_first_bytes = UINT64_MAX});
+  });
+  std::filesystem::remove_all(stand_in);
   return problem;
 }
 

@@ -247,6 +247,8 @@ void DataDirectory::record_lack(std::string_view reason) {
   replace_file(disk_, options_.folder / kLack, Magic::kLack, bytes_of(reason));
 }
 
+void DataDirectory::forget_lack() { disk_.remove(options_.folder / kLack); }
+
 void DataDirectory::rejoin(std::string reason) {
   lock_->check();
   if (!options_.may_rejoin) {

@@ -141,6 +141,8 @@ class DataDirectory {
   // The group has shown these files to lack what the replica once acknowledged, so a vouch for them
   // must accept a loss, also after they are set aside. It may run beside an open log.
   void record_lack(std::string_view reason);
+  // It has caught up since. Any thread may call it.
+  void forget_lack();
 
   // Streams the records, oldest first, makes them durable, and lays out missing segments. If there
   // is a problem, forget the records and rejoin. No earlier log may still be open.

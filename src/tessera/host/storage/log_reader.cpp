@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "tessera/base/codec.h"
+#include "tessera/host/storage/end_block.h"
 
 namespace tessera::storage {
 namespace {

@@ -127,6 +127,7 @@ void Node::on_receipt(const wire::Receipt& receipt) {
     return;
   }
   TESSERA_MARK("receipt exposes a rollback");
+  parts_.context.observer.shown_short("a peer remembered that it had acknowledged more");
   stays_.on_exposed();
 }
 

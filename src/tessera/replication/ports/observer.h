@@ -33,6 +33,8 @@ class Observer {
   // The disk holds less than this incarnation once acknowledged. The replica has gone silent. The
   // host must set the files aside and start a new incarnation.
   virtual void must_rejoin(std::string_view reason) = 0;
+  // The disk lacks entries that this replica has acknowledged, until its proof is kNewest again.
+  virtual void shown_short(std::string_view /*reason*/) {}
   // Its history or its state differs from another replica's, so it takes no further part. The host
   // must keep the files, and keep it stopped through restarts, until an operator has decided.
   virtual void diverged(std::string_view reason) = 0;
