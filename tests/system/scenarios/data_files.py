@@ -1,0 +1,48 @@
+"""What the tests of a replica's files share."""
+
+import shutil
+
+from rig import Cluster
+
+BLOCK = 4096
+SMALL_LOG = {"log_bytes": 16 << 20}
+
+
+def selling(**options):
+    cluster = Cluster.up(**SMALL_LOG | options)
+    cluster("event", "create", "gala", "--grid", "1x20x20")
+    return cluster
+
+
+def sell(cluster, buyer):
+    """Waits out an election."""
+    held = cluster.json("hold", "gala", "--buyer", buyer, "--best", 1, "--timeout", "60s")
+    cluster("buy", "gala", held["hold"], "--reference", f"buyer-{buyer}", "--timeout", "60s")
+
+
+def has_order(cluster, buyer):
+    return cluster("order", "gala", "--reference", f"buyer-{buyer}", "--timeout", "30s",
+                   check=False).returncode == 0
+
+
+def vouch(cluster, replica, *flags):
+    return cluster("vouch", "--group", 0, "--replica", replica, "--data", cluster.data(0, replica),
+                   "--marks", cluster.marks(0, replica), "--yes", *flags, check=False)
+
+
+def contents(folder):
+    return {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
+
+
+def replace_folder(folder, source):
+    shutil.rmtree(folder)
+    shutil.copytree(source, folder)
+
+
+def flip(file, at):
+    """In place, so that a running replica keeps the same file."""
+    with open(file, "r+b") as opened:
+        opened.seek(at)
+        byte = opened.read(1)[0]
+        opened.seek(at)
+        opened.write(bytes([byte ^ 1]))
