@@ -48,6 +48,26 @@ TEST_F(Consensus, ChangesNoMemberOnTheWordOfAReplicaOnProbation) {
   EXPECT_TRUE(leader.replace(4, "9"));
 }
 
+// A leader that is restored with its memory sees the same.
+TEST_F(Consensus, BeginsAnEraWhenAPeersStatusDoesNotFollowOnFromItsLast) {
+  node.observe_term(Term{1});
+  context.format = kManyErasFormat;
+  consensus::Parts parts{context, roster, post, log, [](const auto&) {}};
+  consensus::Leader leader(parts, 0us, {});
+  const auto next_era = [&] { return log.chain_at(leader.propose({})).era; };
+  const uint64_t first = next_era();
+  context.now += 50ms;
+  hear(1);
+  EXPECT_EQ(next_era(), first);
+  context.now += 2s;
+  hear(1);
+  const uint64_t after_a_gap = next_era();
+  EXPECT_NE(after_a_gap, first);
+  hear(1, {}, {2, 2});
+  EXPECT_NE(next_era(), after_a_gap);
+  EXPECT_FALSE(log.has_rival(Term{1}, first));
+}
+
 TEST_F(Consensus, ASyncOfOverwrittenEntriesProvesNothing) {
   receive(1, {.entries = {{Term{1}}, {Term{1}}}});
   node.observe_term(Term{2});

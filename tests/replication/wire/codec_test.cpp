@@ -68,7 +68,7 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.state.emplace();
   status.reckoned = number(kFar);
   status.strain_us = UINT32_MAX;
-  status.unused = {number(kFar), number(kFar), number(kFar)};
+  status.dispute.own = {kFar};
   status.intake_wait_us = status.work_wait_us = status.relayed_clients = UINT32_MAX;
   status.grant = {kLate, number(kFar), true, true, kLargestGrant};
   EXPECT_LE(encode(status).size() + wire::kMaxPeerHeaderBytes + kSealBytes, kMinDatagramBytes);

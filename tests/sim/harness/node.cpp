@@ -141,9 +141,12 @@ class Node::Server final : private Observer {
     node_.proven_ = proof != Proof::kNone;
     if (!std::exchange(vouched_, false) || node_.proven_) return;
     // A peer knows of a start that was cut short. The runbook says to vouch once more.
-    node_.vouched_ = node_.proven_ = true;
-    exit("it is vouched for again", false);
-    around_.scheduler.after(0us, [&node = node_] { node.start(); });
+    process.after(100ms, [this] {
+      if (node_.proven_) return;
+      node_.vouched_ = node_.proven_ = true;
+      exit("it is vouched for again", false);
+      around_.scheduler.after(0us, [&node = node_] { node.start(); });
+    });
   }
 
   void pledge_wanted(uint8_t asked) override {
@@ -299,6 +302,7 @@ void Node::vouch() {
   kill();
   surroundings_.scheduler.trace(1, "r{} is vouched for", id_);
   vouched_ = proven_ = true;
+  diverged_.clear();
 }
 
 void Node::pledge(uint8_t format) {

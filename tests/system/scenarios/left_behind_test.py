@@ -149,6 +149,27 @@ def test_a_replaced_machine_that_boots_begins_no_term():
     assert "tessera vouch" not in d.log()
 
 
+def test_a_replaced_machine_that_holds_a_lost_sale_stops_the_group():
+    cluster, (a, b, c) = selling(3)
+    stop(a, b)
+    image = b.image()
+    b.start()
+    for seat in range(1, 12):  # Its log is then longer than the group's will be.
+        sell(cluster, seat)
+    c.stop()
+    b.reboot()
+    b.roll_back(image)
+    b("vouch", "--yes")
+    bring_up(a, b)
+    new = Machine(cluster, c.place, site=2)
+    cluster("replace", "--group", 0, "--replica", c.place, new.address)
+    new.get_file()
+    bring_up(new)
+    c.start()
+    promise(within(PATIENCE_S, lambda: all(one.metric("diverged") for one in (a, b, new))),
+            "the group sells on")
+
+
 def start_with_vmclock(cluster, generation):
     """Replica 0 gets a /dev of its own. Without a generation, its device cannot be mapped."""
     shutil.rmtree("dev", ignore_errors=True)

@@ -58,6 +58,37 @@ def test_a_damaged_replica_keeps_its_vote_while_a_peer_waits_for_witnesses():
     eventually(lambda: REJOINS in damaged.log() and all_ready(*machines), "its rejoining")
 
 
+def damage_a_majority():
+    """Each in another order, so that every payload has four sound copies."""
+    cluster, machines = selling()
+    orders = buy_with_payloads(cluster, 4)
+    await_checkpoints(machines)
+    for machine in machines[:3]:
+        damage_payload(machine, machine.place)
+    return cluster, machines, orders
+
+
+def expect_every_order(cluster, machines, orders):
+    promise(within(PATIENCE_S, lambda: all_ready(*machines)), "the group is gone")
+    for order in orders:
+        cluster("order", "gala", order, "--timeout", "60s")
+
+
+def test_a_majority_that_meets_damage_in_an_erasure_recovers():
+    cluster, machines, orders = damage_a_majority()
+    cluster("event", "erase-payload", "gala", orders[3], "--timeout", "60s")
+    eventually(lambda: all("is damaged" in machine.log() for machine in machines[:3]), "rewrites")
+    expect_every_order(cluster, machines, orders)
+
+
+def test_a_majority_that_meets_damage_at_its_start_recovers():
+    cluster, machines, orders = damage_a_majority()
+    stop(*machines)
+    start(*machines)
+    eventually(lambda: all("is damaged" in machine.log() for machine in machines[:3]), "checks")
+    expect_every_order(cluster, machines, orders)
+
+
 def test_a_waiting_founder_joins_a_majority_that_has_begun():
     cluster, (a, b, c, d, late) = unused()
     start(a, b, c, d)

@@ -60,6 +60,11 @@ void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
   if (report.awaited != 0) {
     row.warnings.push_back(admin::describe_wait(row.target.group, row.target.replica, report));
   }
+  if (report.in_doubt) {
+    row.warnings.emplace_back(
+        "its state differs from a peer's, and too few others run to show which is right. Start "
+        "them, or else restart both of these");
+  }
   if (report.headway.losing_ground) {
     row.warnings.emplace_back(
         "it is losing ground: its link, disk or processor, or its source's, is too slow for this "

@@ -7,6 +7,7 @@
 #include "tessera/base/codec.h"
 #include "tessera/host/os/clock.h"
 #include "tessera/host/rocks/rocks_backend.h"
+#include "tessera/host/server/blank_backend.h"
 #include "tessera/host/server/side_by_side.h"
 #include "tessera/host/storage/real_disk.h"
 
@@ -84,16 +85,18 @@ struct Loaded {
 
 // All that a start checks.
 Loaded load_files(const storage::Path& state, const storage::LogSource& read_log,
-                  const Options& options, const state::RocksOptions& rocks) {
+                  const Options& options, const state::RocksOptions& rocks, bool blank = false) {
   const Bytes secret = options.keys.service_secret();
   if (secret.empty()) throw std::invalid_argument("a replica needs the service key");
   const Instant began = os::now();
   const auto so_far = [began] { return std::chrono::duration<double>(os::now() - began).count(); };
   // Three things go on at once: verifying the state's files, loading it, and reading the log.
   double loaded_s = 0;
+  std::shared_ptr<state::Backend> shown;
   const auto load = [&](const std::shared_ptr<state::Backend>& opened) {
+    shown = blank ? std::make_shared<BlankBackend>(opened) : opened;
     auto service =
-        std::make_unique<service::TicketService>(opened, options.group, secret, side_by_side);
+        std::make_unique<service::TicketService>(shown, options.group, secret, side_by_side);
     loaded_s = so_far();
     return service;
   };
@@ -113,7 +116,7 @@ Loaded load_files(const storage::Path& state, const storage::LogSource& read_log
     log_read_s = so_far();
   };
   const bool had_state = state::count_states(state) > 0;
-  auto backend = state::open_rocks_backend(state, rocks, load_and_read_log);
+  state::open_rocks_backend(state, rocks, load_and_read_log);
   const double verified_s = so_far();
   // First, since a state of another version must stop the replica, and not be set aside.
   auto service = loading.get();
@@ -122,7 +125,7 @@ Loaded load_files(const storage::Path& state, const storage::LogSource& read_log
     throw MustRejoin("entries are missing between the checkpoint and the log");
   // It would pass for a replica that has yet to fetch its state, but that one has an empty state.
   if (!had_state && recovery->start().index > Index{}) throw MustRejoin("its state is missing");
-  return {std::move(backend), std::move(service), std::move(*recovery),
+  return {std::move(shown), std::move(service), std::move(*recovery),
           fmt::format("log read after {:.2f} s, files checked after {:.2f} s, state loaded after "
                       "{:.2f} s",
                       log_read_s, verified_s, loaded_s)};
@@ -175,15 +178,23 @@ storage::VoterReaders voter_readers(const Options& options) {
           std::bind_front(try_start, std::cref(options))};
 }
 
-Recovered recover(storage::DataDirectory& directory, const Options& options) {
+Recovered recover(storage::DataDirectory& directory, const Options& options,
+                  const std::string& damage) {
   storage::OpenedLog log;
   const auto open_log = [&](const storage::RecordVisitor& visit) {
     log = directory.open_log(visit);
     return log.problem;
   };
   state::move_from_where_a_restore_puts_it(directory.state_folder());
-  Loaded loaded = load_files(directory.state_folder(), open_log, options,
-                             {.hold_unsynced_writes = options.hold_unsynced_writes});
+  state::RocksOptions rocks{.hold_unsynced_writes = options.hold_unsynced_writes};
+  const bool blank = !damage.empty();
+  if (blank) {  // Its files are known to be bad, and a snapshot is checked whole.
+    rocks.verified_first_bytes = 0;
+    rocks.scrub_after = 24h;
+  }
+  Loaded loaded = load_files(directory.state_folder(), open_log, options, rocks, blank);
+  if (blank && loaded.recovery.start().index == Index{}) throw MustRejoin(damage);
+  if (blank) loaded.recovery.lose_state(damage);
   loaded.recovery.set_proof(log.proof);
   if (loaded.service->gap_takes_lost_cursor()) loaded.recovery.leave_first_gap_unmarked();
   if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");

@@ -22,8 +22,10 @@ struct Recovered {
 };
 
 // Loads the checkpoint and reads the log. Throws MustRejoin or state::Damaged, with nothing left
-// open, or a disk's error.
-Recovered recover(storage::DataDirectory& directory, const Options& options);
+// open, or a disk's error. Given the `damage` that its state has shown, it loads only the log, and
+// the replica begins hollow.
+Recovered recover(storage::DataDirectory& directory, const Options& options,
+                  const std::string& damage);
 
 // Throws storage::Refusal for an unused directory from a restore that has come without its state.
 // It would found an empty group.

@@ -46,17 +46,27 @@ void open_link(std::optional<Link>& link, const Options& options, Whereabouts& w
   spdlog::info("listening on {}", config::to_string({binding.listen_ip, options.port}));
 }
 
-// Returns why the replica must rejoin, or nothing once it is to stop serving.
-std::optional<std::string> live_once(const Host& host, Link& link) {
-  try {
-    Life life(host, link, recover(host.directory, host.options));
-    link.discard_waiting();
-    life.run();
-    return std::nullopt;
-  } catch (const MustRejoin& reason) {
-    return reason.what();
-  } catch (const state::Damaged& damage) {
-    return damage.what();
+// Returns why the replica must rejoin, or nothing once it is to stop serving. A damaged state is no
+// such reason while the log can do without it: its peers may have met damage too.
+std::optional<std::string> live_once(const Host& host, std::optional<Link>& link) {
+  for (std::string damage;;) {
+    bool recovered = false;
+    try {
+      Life life(host, *link, recover(host.directory, host.options, damage));
+      recovered = true;
+      link->discard_waiting();
+      life.run();
+      return std::nullopt;
+    } catch (const MustRejoin& reason) {
+      return reason.what();
+    } catch (const state::Damaged& found) {
+      if (host.directory.divergence() || (!recovered && !damage.empty())) return found.what();
+      damage = found.what();
+    }
+    spdlog::warn("going on without its state, and keeping its vote while that is needed: {}",
+                 damage);
+    host.board.clear();
+    open_link(link, host.options, host.whereabouts, host.stop_fd);
   }
 }
 
@@ -90,7 +100,7 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
       spdlog::warn("joining as a new incarnation, with no vote until caught up: {}",
                    directory.rejoin_reason());
     }
-    std::optional<std::string> reason = live_once(host, *link);
+    std::optional<std::string> reason = live_once(host, link);
     if (!reason) break;
     board.clear();
     directory.rejoin(std::move(*reason));

@@ -25,6 +25,7 @@ Leader::Leader(Parts& parts, Duration voting_took, std::vector<Ballot> ballots)
       streams_(parts),
       ballots_(std::move(ballots)),
       era_(parts.context.random() | 1),
+      breaks_seen_(parts.roster.breaks()),
       known_by_(parts.context.now +
                 std::min(voting_took, 4 * parts.context.settings.election_timeout)),
       last_progress_(known_by_),
@@ -61,6 +62,19 @@ void Leader::follow_clocks_back() {
   append({.time = *time});
 }
 
+// A leader that is restored with its memory goes on in its term, with peers that it had not been
+// hearing. Only a new era then tells its entries from the lost ones, once the log is trimmed. Its
+// random numbers were restored too, so they are not enough.
+void Leader::renew_era() {
+  const uint64_t breaks = parts_.roster.breaks();
+  if (std::exchange(breaks_seen_, breaks) == breaks) return;
+  Bytes seed = encode(era_, parts_.log.chain_at(parts_.log.last()), parts_.context.wall_clock);
+  for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
+    Writer(seed).put(parts_.roster[id].status.sent_us);
+  }
+  era_ = era_of_same_leader(era_, digest_of(seed).words[0]);
+}
+
 Index Leader::append(wire::Entry entry) {
   RaftLog& log = parts_.log;
   entry.term = parts_.context.term;
@@ -71,6 +85,7 @@ Index Leader::append(wire::Entry entry) {
     entry.rules |= wire::Entry::kStepped;
   }
   entry.ballots = std::exchange(ballots_, {});
+  if (entry.rules % wire::Entry::kStepped >= kManyErasFormat) renew_era();
   entry.chain.era = era_;
   entry.chain.hash = entry.hash_after(log.chain_at(log.last()));
   const EntryPtr held = log.hold(std::move(entry), log.last() + 1, true);
@@ -102,7 +117,7 @@ bool Leader::under_way() const {
 
 uint64_t Leader::quorum_room() const {
   const peers::Context& context = parts_.context;
-  const ReplicaSet whole = parts_.roster.repliers();
+  const ReplicaSet whole = parts_.roster.healthy() & parts_.roster.whole();
   if (whole == parts_.roster.healthy() || context.membership.is_quorum(whole)) return UINT64_MAX;
   // It shrinks with that replica's pace, since a new leader commits nothing until all of it is in.
   const auto unpaced = static_cast<double>(unpaced_memory(context.settings));

@@ -36,6 +36,7 @@ class Leader {
 
  private:
   void follow_clocks_back();
+  void renew_era();
   Index append(wire::Entry entry);
   [[nodiscard]] bool may_change(ReplicaId id) const;
   void set_member(ReplicaId id, Member member);
@@ -58,6 +59,7 @@ class Leader {
   Streams streams_;
   std::vector<Ballot> ballots_;  // Until the term's first entry has them.
   uint64_t era_;
+  uint64_t breaks_seen_;
   // Its followers may take as long to answer it as they took to vote.
   Instant known_by_;
   Index no_op_{};

@@ -68,7 +68,7 @@ class RaftLog {
   }
   // Whether this log ends with another leader's entries of that term.
   [[nodiscard]] bool has_rival(Term term, uint64_t era) const {
-    return term == term_at(last()) && era != chain_at(last()).era;
+    return term == term_at(last()) && !have_one_leader(era, chain_at(last()).era);
   }
   // Whether it does, or another entry than this is committed here. Either takes a rollback, and
   // those entries may have been answered.

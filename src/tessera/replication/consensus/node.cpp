@@ -96,7 +96,8 @@ bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
     trial_votes_ = 0;
     restart_timer();
   }
-  if (const auto split = follower()->on_append(std::move(append))) context.split = split;
+  const std::optional<Index> split = follower()->on_append(std::move(append));
+  if (split && parts_.roster.may_lead(from.from)) context.split = split;
   return true;
 }
 

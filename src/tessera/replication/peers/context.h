@@ -52,7 +52,9 @@ struct Context {
   bool hollow = false;       // Its log starts past its state. Written by the applier alone.
   bool awaits_time = false;  // As the service last said. Written by the applier alone.
   bool draining = false;
-  bool damaged = false;  // Written by the self-check alone.
+  bool in_doubt = false;  // Its state may be the wrong one of two. Written by the agreement alone.
+  bool damaged = false;   // It means to rejoin. Written by the self-check alone.
+  Instant no_snapshot_until = Instant::min();  // The same.
   PullWindow pulls;
 
   [[nodiscard]] ReplicaId size() const { return static_cast<ReplicaId>(membership.size()); }

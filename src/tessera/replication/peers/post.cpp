@@ -34,7 +34,7 @@ size_t Post::parcel_room(const wire::Origin& origin, Run run) const {
 }
 
 void Post::to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes) {
-  if (!origin.is_client()) return;
+  if (!origin.is_client() || context_.in_doubt) return;
   head_.clear();
   Writer(head_).put(wire::ToClient{feedback_, run, std::move(news)});
   const Address to = network_.client_address(run, origin.from_operator, origin.address);

@@ -22,7 +22,7 @@ class Post {
   void to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView bytes = {});
   // For an answer to a sender that the members here may not show yet.
   void to_sender(const Sender& to, const wire::PeerMessage& message);
-  // Does nothing for an origin that is no client.
+  // Does nothing for an origin that is no client, or while the state is in doubt.
   void to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes = {});
 
   // How much fits in one datagram to a peer, or after a parcel piece's head.

@@ -145,6 +145,8 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     next.from_a_pause = context_.now < backlog_read_ && (!next.answers || round_trip > prompt);
     paths_.hear(header.from, run != peer.run, status,
                 next.answers ? std::optional(round_trip) : std::nullopt);
+    // By its clock, since a restore of this machine takes this one back.
+    if (run != peer.run || Duration(status.sent_us - peer.status.sent_us) > word_lasts()) ++breaks_;
     if (running) take(status.grant, paths_.link_queue());
     // A replica that was paused has had no turn in which to miss its leader.
     const bool was_silent = !heard_within(header.from, context_.settings.election_timeout);
@@ -197,7 +199,7 @@ void Roster::poll() {
   book_.update(context_.membership, context_.now);
   context_.name = book_[context_.id].listed_name;
   time_paths();
-  healthy_ = failing_ = open_ = 0;
+  healthy_ = failing_ = open_ = in_doubt_ = 0;
   ReplicaSet rested = 0;
   // Long enough to show that a heartbeat is missing.
   const Duration silence = context_.settings.heartbeat * 8 / 5;
@@ -212,6 +214,7 @@ void Roster::poll() {
     if (!heard_within(id, silence) || lag(id) > context_.settings.election_timeout || !votes(id)) {
       failing_ |= only(id);
     }
+    if (peer.status.dispute.in_doubt) in_doubt_ |= only(id);
     // After a pause it knows of its queue before it can tell a flood.
     const bool takes_bodies = peer.status.open && peer.status.queue_ms * 1ms <= Paths::kLongQueue;
     if (heard_within(id, 2 * context_.settings.heartbeat) && takes_bodies) open_ |= only(id);

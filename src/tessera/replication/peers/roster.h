@@ -126,12 +126,14 @@ class Roster {
   // `age` is how long it has queued on its way here.
   void take(const wire::IssuedGrant& grant, Duration age = {});
   // Those of them that have the state to answer from.
-  [[nodiscard]] ReplicaSet repliers() const { return healthy_ & whole(); }
+  [[nodiscard]] ReplicaSet repliers() const { return healthy_ & whole() & ~in_doubt_; }
   // Those that no reply should wait for: silent, an election timeout behind, or without a vote.
   [[nodiscard]] ReplicaSet failing() const { return failing_; }
   // Those that take bodies. One that has missed a heartbeat may not be running, and then cannot say
   // that its queue is filling.
   [[nodiscard]] ReplicaSet open() const { return open_; }
+  // How often a peer's status has not followed on from its last: it restarted, or time passed.
+  [[nodiscard]] uint64_t breaks() const { return breaks_; }
   // Of those whose statuses are timely.
   [[nodiscard]] Clocks clocks() const;
 
@@ -177,6 +179,8 @@ class Roster {
   ReplicaSet healthy_ = 0;
   ReplicaSet failing_ = 0;
   ReplicaSet open_ = 0;
+  ReplicaSet in_doubt_ = 0;
+  uint64_t breaks_ = 0;
 };
 
 }  // namespace tessera::peers

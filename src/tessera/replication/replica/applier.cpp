@@ -170,6 +170,7 @@ bool Applier::peer_needs_checkpoint() const {
 
 bool Applier::checkpoint_due() const {
   if (checkpointing_ || installing_ || dispatched_.index <= checkpointed_) return false;
+  if (context_.in_doubt) return false;  // So a restart can still undo a fault in memory.
   const uint64_t used = disk_.usage().used_bytes;
   const uint64_t budget = context_.settings.log_bytes;
   // Each replica keeps its own rhythm, so that a majority seldom writes checkpoints at once.

@@ -68,4 +68,10 @@ bool Recovery::finish() {
   return !gap_;
 }
 
+void Recovery::lose_state(std::string damage) {
+  damage_ = std::move(damage);
+  checkpoint_ = {.membership = founding_membership(start_.membership.size())};
+  covered_.clear();
+}
+
 }  // namespace tessera::replica

@@ -19,6 +19,11 @@ class Recovery {
   // Call last. False means that entries are missing between the checkpoint and the log.
   [[nodiscard]] bool finish();
 
+  // After that, if the checkpoint's state is damaged. The replica then begins hollow, and its
+  // service must be empty.
+  void lose_state(std::string damage);
+  [[nodiscard]] const std::string& damage() const { return damage_; }
+
   [[nodiscard]] const CheckpointMeta& checkpoint() const { return checkpoint_; }
   // Where the log goes on from: the checkpoint, or a later point if the replica is hollow.
   [[nodiscard]] const CheckpointMeta& start() const { return start_; }
@@ -42,6 +47,7 @@ class Recovery {
 
   CheckpointMeta checkpoint_;
   CheckpointMeta start_;
+  std::string damage_;
   wire::VoteRecord vote_;
   Proof proof_ = Proof::kNone;
   Index solid_{};

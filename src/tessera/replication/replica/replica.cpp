@@ -89,6 +89,7 @@ struct Replica::Parts {
             context, roster, post, identity.run,
             {log, node, pool, intake, repair, door, keeping, duty, applier, agreement, catch_up}) {
     fresh = identity.fresh;
+    if (!recovery.damage().empty()) self_check.on_state_lost(recovery.damage());
     context.run = identity.run;
     context.pledged = identity.pledged;
     context.unmarked_gap_from = recovery.unmarked_gap_from();
@@ -159,6 +160,7 @@ struct Replica::Parts {
   Door door;
   StatusSender status_sender;
 
+  std::array<Run, kMaxReplicas> last_runs{};  // All that it takes from its peers once silenced.
   bool fresh = false;
   bool missed_switch = false;
   bool silenced = false;
@@ -187,11 +189,19 @@ bool Replica::Parts::handle(const From& from, wire::Tail& tail) {
 }
 
 bool Replica::Parts::handle(const From& from, wire::Status& status) {
+  // Even a replaced machine's, which may be the last that has a sale. A sender that is no recording
+  // stops on this warning, and warns back.
+  if (const std::optional<Index> split = agreement.find_split(status, applier.history())) {
+    post.to_sender(from, wire::Split{*split, from.run});
+    const peers::Peer& known = roster[from.from];
+    if (known.run == from.run && known.is_recent()) context.split = split;
+    return true;
+  }
   const auto logged = std::exchange(status.logged, {});
   const auto wanted = std::exchange(status.wanted, {});
   const auto offers = std::exchange(status.offers, {});
   const bool newest = roster.hear(from, from.run, status, from.source);
-  if (newest) agreement.on_status(from.from, status, applier.history());
+  if (newest) agreement.compare_state(from.from, status);
   if (!newest && from.name != roster[from.from].header.name &&
       status.members_since > context.membership.since) {
     node.on_unheard(from);
@@ -245,7 +255,7 @@ bool Replica::Parts::handle(const From& from, Message& message) {
   } else if constexpr (std::same_as<Message, wire::TailAsk>) {
     node.on_tail_ask(from.from, message);
   } else if constexpr (std::same_as<Message, wire::Split>) {
-    if (!context.membership.members[from.from].has_left(from.name)) context.split = message.index;
+    if (message.run.value_or(context.run) == context.run) context.split = message.index;
   } else if constexpr (std::same_as<Message, wire::Copied>) {
     if (context.membership.votes(from.from, from.incarnation)) keeping.on_copied(message.extras);
   } else if constexpr (std::same_as<Message, wire::Foothold>) {
@@ -273,6 +283,8 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   Reader reader(datagram.message);
   if (!reader.get(header, message) || !contains(context.others(), header.from)) return false;
   if (!contains(header.to, context.id)) return false;
+  last_runs[header.from] = datagram.run;
+  if (silenced) return true;
   if (header.format >= wire::kStaysFormat && context.pledged < wire::kStaysFormat) {
     if (!std::exchange(missed_switch, true) && !fresh) node.on_missed_switch();
   }
@@ -282,7 +294,12 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   node.observe_term(header.term);
   const bool stray = roster.is_stray(header, datagram.run, datagram.from);
   const From from{{header, datagram.from, stray}, datagram.run, reader.rest()};
+  const bool was_split = context.split.has_value();
   const bool understood = std::visit([&](auto& held) { return handle(from, held); }, message);
+  if (stray && context.split && !was_split) {
+    context.observer.note("a machine that replica " + std::to_string(header.from) +
+                          " has left still runs, and has another history");
+  }
   if (!std::holds_alternative<wire::Receipt>(message)) remind(header);
   return understood;
 }
@@ -311,6 +328,7 @@ void Replica::Parts::order() {
 
 bool Replica::Parts::stop_if_diverged() {
   if (silenced) return true;
+  agreement.poll();
   const std::optional<std::string> reason = agreement.reason_to_stop();
   if (!reason) return false;
   TESSERA_MARK("replica diverged");
@@ -333,7 +351,7 @@ void Replica::set_time(Instant now, UnixMs wall_clock) {
 
 void Replica::on_datagram(const Datagram& datagram) {
   Parts& parts = *parts_;
-  if (parts.silenced) return;
+  if (parts.silenced && datagram.key != KeyKind::kReplica) return;
   const bool from_client = datagram.key == KeyKind::kSale || datagram.key == KeyKind::kOperator;
   if (from_client) parts.roster.on_body(datagram.waited);
   const bool understood =
@@ -354,7 +372,10 @@ Instant Replica::poll() {
     if (!parts.context.split) return kNever;
     if (parts.context.now >= parts.warning_due) {
       parts.roster.poll();
-      parts.post.to_peers(parts.context.others(), wire::Split{*parts.context.split});
+      for (ReplicaId id = 0; id < parts.context.size(); ++id) {
+        parts.post.to_peers(only(id) & parts.context.others(),
+                            wire::Split{*parts.context.split, parts.last_runs[id]});
+      }
       parts.warning_due = parts.context.now + parts.context.settings.heartbeat;
     }
     return parts.warning_due;
@@ -400,6 +421,7 @@ void Replica::on_pledged(uint8_t format) {
 
 void Replica::stay_stopped(std::string reason) {
   parts_->silenced = true;
+  parts_->context.split = Agreement::split_in(reason);  // So that it goes on warning its peers.
   parts_->diverged = std::move(reason);
 }
 
@@ -472,7 +494,8 @@ Report Replica::report() const {
           .spilled_bytes = parts.spill.bytes(),
           .readiness = context.votes() ? readiness : Readiness::kNoVote,
           .last_term = parts.log.end().first,
-          .moved = parts.node.moved()};
+          .moved = parts.node.moved(),
+          .in_doubt = context.in_doubt && !parts.silenced};
 }
 
 }  // namespace tessera::replica

@@ -72,7 +72,8 @@ struct Report {
   uint64_t spilled_bytes = 0;
   std::optional<Readiness> readiness;  // By its own members. Release 0.3.0 reports none of these.
   Term last_term{};
-  bool moved = false;  // It was vouched for as a copy, and needs all that it awaits.
+  bool moved = false;     // It was vouched for as a copy, and needs all that it awaits.
+  bool in_doubt = false;  // Its state differs from a peer's, and no more replicas back its own.
 
   // Its log starts past its state.
   [[nodiscard]] bool hollow() const { return first > applied + 1; }

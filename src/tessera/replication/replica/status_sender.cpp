@@ -21,7 +21,8 @@ Readiness StatusSender::readiness() const {
       !context_.lags() && missed && applied >= *missed &&
       lead(roster_[context_.leader].status.commit, applied) <= context_.settings.catch_up_entries &&
       from_.log.term_at(context_.commit) == context_.term;
-  return caught_up && context_.votes() && !context_.draining ? Readiness::kReady : proven;
+  const bool fit = context_.votes() && !context_.draining && !context_.in_doubt;
+  return caught_up && fit ? Readiness::kReady : proven;
 }
 
 wire::Status StatusSender::status() const {
@@ -56,7 +57,8 @@ wire::Status StatusSender::status() const {
           .keep_after = from_.catch_up.keep_after(),
           .probes_against = from_.duty.probes_against(),
           .readiness = own,
-          .damaged = context_.damaged};
+          .damaged = context_.damaged,
+          .dispute = from_.agreement.dispute()};
 }
 
 Duration StatusSender::strain() const {
@@ -134,7 +136,7 @@ void StatusSender::poll() {
   if (from_.node.acknowledged() != sent_.matched || has_lists() ||
       (follower != nullptr && follower->wants_resend()) || context_.draining != sent_.draining ||
       context_.catching_up != sent_.catching_up || context_.leader != sent_.leader ||
-      from_.door.open() != sent_.open ||
+      from_.door.open() != sent_.open || from_.agreement.dispute() != sent_.dispute ||
       (context_.leads() && (roster_.grant().grant.open != sent_.grant.grant.open ||
                             roster_.grant().under_way != sent_.grant.under_way))) {
     due_ = std::min(due_, sent_at_ + least_gap());

@@ -308,7 +308,7 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
 
 void CatchUp::begin_snapshot(bool entries_on_offer) {
   const ReplicaId source = snapshot_source();
-  if (source == kNoReplica) return;
+  if (source == kNoReplica || context_.now < context_.no_snapshot_until) return;
   context_.observer.note("fetching a snapshot");
   const bool last_resort = !trusted(source) && !entries_on_offer;
   snapshot_.emplace<SnapshotFetch>(context_, roster_, slots_, snapshots_, source, last_resort);

@@ -1,6 +1,20 @@
 #include "tessera/replication/transfers/self_check.h"
 
 namespace tessera::transfers {
+namespace {
+
+// In election timeouts: an election, and then the longest turn of a replica that is to rejoin.
+constexpr int kPatienceToBeSpared = 6 + 2 * kMaxReplicas;
+
+}  // namespace
+
+void SelfCheck::on_state_lost(std::string damage) {
+  damage_ = std::move(damage);
+  context_.damaged = state_lost_ = true;
+  needed_ = context_.now;
+  context_.no_snapshot_until =
+      context_.now + kPatienceToBeSpared * context_.settings.election_timeout;
+}
 
 void SelfCheck::begin() {
   if (!damage_.empty() || std::exchange(checking_, true)) return;
@@ -27,7 +41,12 @@ bool SelfCheck::others_are_well() const {
 }
 
 void SelfCheck::poll() {
-  if (damage_.empty()) return;
+  if (state_lost_ && context_.now >= context_.no_snapshot_until) context_.damaged = false;
+  if (state_lost_ && !context_.hollow) {
+    context_.damaged = state_lost_ = false;
+    damage_.clear();
+  }
+  if (!context_.damaged) return;
   if (!others_are_well()) needed_ = context_.now;
   // By then the others know of its damage, and it has missed any that left without knowing.
   if (context_.due(needed_ + 2 * (context_.id + 1) * context_.settings.election_timeout)) {

@@ -5,15 +5,18 @@
 
 namespace tessera::transfers {
 
-// Follows up on damage that no request has met: what a copy or the host's background pass has come
-// upon. A replica that proves to be damaged keeps its vote until the group can do without it, since
-// the receiver of that copy may be the very one that it must help to admit.
+// Decides what becomes of a replica whose state is damaged, whichever reader met the damage. It
+// gives up its vote and rejoins only while all the others are ready, since they may be damaged too.
+//
+// If a copy or the background pass found the damage, the state serves until then. Otherwise it is
+// lost, and the replica is hollow. If the group cannot soon spare that one, it fetches a snapshot.
 class SelfCheck {
  public:
   SelfCheck(peers::Context& context, const peers::Roster& roster, Snapshots& snapshots)
       : context_(context), roster_(roster), snapshots_(snapshots) {}
 
   void begin();
+  void on_state_lost(std::string damage);
   void poll();
   // Empty unless some has been found.
   [[nodiscard]] const std::string& damage() const { return damage_; }
@@ -25,6 +28,7 @@ class SelfCheck {
   const peers::Roster& roster_;
   Snapshots& snapshots_;
   bool checking_ = false;
+  bool state_lost_ = false;
   std::string damage_;
   Instant needed_;  // When it last was.
 };

@@ -23,7 +23,7 @@ bool CheckpointMeta::includes(Index at, Chain other) const {
 
 bool CheckpointMeta::has_rival(Term in, Chain other) const {
   const auto found = std::ranges::find(eras, in, &EraStart::term);
-  return found != eras.end() && found->era != other.era;
+  return found != eras.end() && !have_one_leader(found->era, other.era);
 }
 
 Bytes encode_meta(const CheckpointMeta& meta) { return encode(kFormat2, meta); }

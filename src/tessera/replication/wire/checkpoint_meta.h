@@ -18,6 +18,13 @@ struct Chain {
   bool operator==(const Chain&) const = default;
 };
 
+// From this format on a leader may begin further eras in its term. They share their upper half.
+constexpr uint8_t kManyErasFormat = 5;
+constexpr bool have_one_leader(uint64_t era, uint64_t other) { return era >> 32 == other >> 32; }
+constexpr uint64_t era_of_same_leader(uint64_t era, uint64_t drawn) {
+  return (era ^ drawn >> 32) | 1;
+}
+
 struct EraStart {
   Index index{};
   uint64_t era = 0;
@@ -27,7 +34,7 @@ struct EraStart {
 // What replication stores with a checkpoint, as its `meta`.
 struct CheckpointMeta {
   using Growable = void;
-  // A replica that has been away for more elections than this cannot be compared.
+  // A replica that has been away for more eras than this cannot be compared.
   static constexpr size_t kMaxEras = 4096;
   // One that has missed more than this cannot check the election that dropped its last entries.
   static constexpr size_t kMaxElections = 256;

@@ -86,6 +86,8 @@ struct Tail {
 struct Split {
   using Growable = void;
   Index index{};
+  // The receiver's, so that a recording cannot stop a group that has been mended. Not from 0.3.0.
+  std::optional<Run> run;
 };
 
 // Bit i is body i of the entry.
@@ -101,6 +103,22 @@ struct IssuedGrant {
   bool under_way = false;  // See consensus::Leader::under_way.
   bool busy = false;       // Bodies come so often that a replica need not wake for each.
   Grant grant;
+};
+
+// The service's sample after an entry.
+struct Sample {
+  Index index{};
+  Checksum state;
+  bool operator==(const Sample&) const = default;
+};
+
+// Where a replica stands while states differ. See replica/agreement.h.
+struct Dispute {
+  std::optional<Sample> own;  // The first that it knows a running peer not to share.
+  uint8_t camp = 0;           // How many have that sample, with itself.
+  ReplicaSet backs = 0;       // The peers whose disputed sample it has too.
+  bool in_doubt = false;      // It answers no client.
+  bool operator==(const Dispute&) const = default;
 };
 
 // Every replica tells all the others, after each sync and at each heartbeat. It serves as the
@@ -157,6 +175,7 @@ struct Status {
   // Never kNoVote, since the receiver's members decide that. Read it through Roster::readiness.
   std::optional<Readiness> readiness;
   bool damaged = false;  // It will give up its vote once the group can spare it.
+  Dispute dispute;
 
   // It can give the entries after this one to a peer that is catching up.
   [[nodiscard]] Index gives_after() const {
