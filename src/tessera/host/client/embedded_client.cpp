@@ -8,6 +8,7 @@
 #include "tessera/compat/client/additions.h"
 #include "tessera/host/client/ids.h"
 #include "tessera/host/client/outcome.h"
+#include "tessera/host/client/pacing.h"
 #include "tessera/host/client/routes.h"
 #include "tessera/host/client/steps.h"
 #include "tessera/host/client/survey.h"
@@ -59,7 +60,8 @@ struct EmbeddedClient::Parts {
         counts_ids(options.uid.has_value()),
         ids(options.uid),
         routes(std::move(options), std::bind_front(&Parts::complete, this)),
-        submitter{std::bind_front(&EmbeddedClient::submit, &owner)},
+        pacing({std::bind_front(&EmbeddedClient::submit, &owner)}),
+        submitter{std::bind_front(&Pacing::submit, &pacing)},
         survey(submitter.submit) {}
 
   // Open calls live in recycled slots, so that what a channel keeps is too small to allocate.
@@ -129,7 +131,8 @@ struct EmbeddedClient::Parts {
   Ids ids;
   SharedIds shared_ids;
   Routes routes;
-  Submitter submitter;
+  Pacing pacing;
+  Submitter submitter;  // For the operations of several calls.
   Survey survey;
   absl::flat_hash_set<api::EventId> archived;  // As answers have said.
   std::vector<Open> open;

@@ -118,9 +118,12 @@ Bytes pack(const Manifest& manifest, const Origin& origin) {
   return copy_of(packed);
 }
 
+uint64_t unpacked_size(ByteView packed) {
+  return ZSTD_getFrameContentSize(packed.data(), packed.size());
+}
+
 std::optional<Manifest> unpack(ByteView packed, size_t most) {
-  // The codes for an unknown size and for a bad frame are both above the bound.
-  const uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
+  const uint64_t size = unpacked_size(packed);
   if (size > most) return std::nullopt;
   Bytes plain(size);
   if (ZSTD_decompress(plain.data(), size, packed.data(), packed.size()) != size) {

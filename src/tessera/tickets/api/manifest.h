@@ -117,6 +117,8 @@ Checksum manifest_checksum(const Manifest& manifest);
 // and the origin follow in a skippable frame, which zstd passes over for earlier releases.
 Bytes pack(const Manifest& manifest, const Origin& origin = {});
 Origin origin_in(ByteView packed);
+// As the bytes state it. It is above any bound if they are damaged.
+uint64_t unpacked_size(ByteView packed);
 // Empty if the bytes are damaged or unpack to more than `most`, or if a list is longer than any
 // valid manifest's. It does not validate.
 std::optional<Manifest> unpack(ByteView packed, size_t most = kMaxCorrectedManifestBytes);
