@@ -73,7 +73,7 @@ TEST_F(Printing, UsersTextStaysText) {
   add(api::Purchase{{}, text + "\xff"});
   const auto lines = print(false);
   ASSERT_EQ(lines.size(), 3);
-  EXPECT_EQ(lines[1].at("fields").at("reference").as_string(), text);
+  EXPECT_EQ(lines[1].at("fields").at("reference").as_string(), text + R"(\xff)");
 }
 
 TEST_F(Printing, AMalformedCommandIsShownAsSuch) {
