@@ -11,4 +11,4 @@ An outside tester (a model) found it, with the script `upgrade-5`.
 A second way into the same trap turned up while reading. In format 3, two groups that had never started each blocked the other's write-off, because every other group had to answer.
 Now a silent group that has never begun is passed over. If it has a live event, which may have moved on to the other, the write-off needs `--accept-loss`.
 
-**Test.** The last three tests of `scenarios.write_offs`.
+**Test.** The last three tests of `scenarios.write_offs`. A group that 0.3.0 has already enrolled must still reach group 0 to retire, and `scenarios.previous_release.a_waiting_group_that_its_switch_has_enrolled_can_be_written_off` is expected to fail.

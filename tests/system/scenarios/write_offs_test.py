@@ -45,12 +45,12 @@ def test_a_group_that_was_added_during_the_switch_and_has_sold_needs_accept_loss
     cluster("backup", "saved")
 
 
-def finish_the_upgrade_beside_a_waiting_group(log_format):
+def finish_the_upgrade_beside_a_waiting_group(log_format, **options):
     cluster = Cluster.init(groups=2, replicas=1, flags=("--log-format", log_format))
     cluster.start(0, 0)
     cluster.start(1, 0, file=deaf_file(cluster))
     eventually(lambda: states(cluster) == ["open", "waiting"], "the groups")
-    cluster("upgrade", "finish")
+    cluster("upgrade", "finish", **options)
     cluster.stop((1, 0))
     forget(cluster, 1)
     done = cluster("group", "retire", 1, check=False)
