@@ -46,6 +46,20 @@ class WithRoom : public Scenario {
     for (const ReplicaId id : {d, e}) world->fabric().move_away(node(id).ip(), 60ms);
     wait(1s);
   }
+  // At chrony's fastest rate, on a replica that the quorum needs.
+  void expect_no_delay_from_a_slew(ReplicaId slewed) {
+    start();
+    for (const ReplicaId id : {d, e}) node(id).kill();
+    offer(2000, kKiB);
+    wait(500ms);
+    const Instant began = world->now();
+    const Term term = report(a).term;
+    node(slewed).slew_clock(1.0 / 12);
+    wait(11s);
+    EXPECT_LT(waits_since(began).back(), 20ms);
+    EXPECT_EQ(report(a).term, term);
+    EXPECT_EQ(shed(), 0);
+  }
   void hand_over_twice() {
     for (const ReplicaId heir : {b, c}) {
       steer_to(heir);
@@ -133,6 +147,25 @@ TEST_P(WithRoom, ARollingRestartShedsNothing) {
     wait(100ms);
     await_all_ready();
   }
+  EXPECT_EQ(shed(), 0);
+}
+
+TEST_P(WithRoom, AFollowersSlewedClockDelaysNoCall) { expect_no_delay_from_a_slew(b); }
+
+TEST_P(WithRoom, TheLeadersSlewedClockDelaysNoCall) { expect_no_delay_from_a_slew(a); }
+
+TEST_P(WithRoom, SlowSyncsCostAGatewayAmongThinClientsNoCall) {
+  setup.clients = 1000;
+  start();
+  for (const ReplicaId id : world->all())
+    node(id).paces().least_sync = node(id).paces().most_sync = 200ms;
+  offer(800, kKiB);
+  wait(3s);
+  const Instant began = world->now();
+  for (Clients& clients = world->clients(); world->now() < began + 6s; wait(5ms))
+    clients.call(1, clients.make(1, RequestKind::kWrite));
+  EXPECT_LT(waits_since(began).back(), 3s);
+  EXPECT_LT(waits_since(began + 4s).back(), 1500ms);
   EXPECT_EQ(shed(), 0);
 }
 

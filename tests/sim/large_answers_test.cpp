@@ -153,9 +153,22 @@ TEST_P(Answers, ThatAreArrivingOutliveTheDeadline) {
   EXPECT_GT(wait_for(read(1, kLargestBytes)), 1500ms);
 }
 
-TEST_P(Answers, ThatAParcelHadNoRoomForKeepTheTimeThatItTook) {
+// Each page takes 0.9 s. A parcel that is arriving may hold any of its body's answers.
+TEST_P(Answers, ThatAParcelHadNoRoomForAreNotAwaitedPastTheTimeout) {
   start_a_tally();
-  world->clients().set_load({.patience = 500ms});
+  world->clients().set_load({.patience = 500ms, .gives_up = true});
+  world->fabric().narrow(Clients::ip(1), 10 * kMegabit, 30ms);
+  for (int page = 0; page < 4; ++page) read(1, kLargestBytes);
+  const Attempt& small = read(1, 10);
+  until(
+      "their end", [&] { return world->clients().open() == 0; }, 30s);
+  EXPECT_EQ(small.ending, channel::Ending::kTimedOut);
+  EXPECT_LT(small.wait(), 1400ms);
+}
+
+TEST_P(Answers, ThatAParcelHadNoRoomForComeInTurn) {
+  start_a_tally();
+  world->clients().set_load({.patience = 3500ms});
   world->fabric().narrow(Clients::ip(1), 10 * kMegabit, 30ms);
   std::vector<const Attempt*> pages(4);
   for (const Attempt*& page : pages) page = &read(1, kLargestBytes);

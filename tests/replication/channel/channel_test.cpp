@@ -131,6 +131,92 @@ TEST_F(OneWrite, LosesTheCallBehindItIfTheOverloadCameBeforeThat) {
   EXPECT_EQ(ending, Ending::kShed);
 }
 
+TEST_F(OneWrite, IsFollowedByCallsThatAreSentThoughPolledLongAfterARush) {
+  feedback.live = true;
+  feedback.grant.shed_after_ms = 50;
+  answer(1);
+  uint64_t sequence = 1;
+  for (const Duration gathering : {100ms, 2000ms}) {
+    ending.reset();
+    submit({.done = [this](const Completion& end) { ending = end.ending; }});
+    pass(gathering);
+    answer(++sequence);
+    EXPECT_EQ(ending, Ending::kAnswered);
+  }
+}
+
+TEST_F(OneWrite, KeepsTheCallBehindItThroughAnOutageThatFollowsAHiccup) {
+  for (const uint16_t patience_ms : {1000, 225}) {
+    feedback.grant.shed_after_ms = patience_ms;
+    queue_another();
+    sleep(3s);
+    hear(wire::BodiesPending{});
+    EXPECT_EQ(ending, std::nullopt);
+  }
+}
+
+class InARush : public OneWrite {
+ protected:
+  void SetUp() override {
+    feedback.grant.shed_after_ms = 50;
+    queue_another();
+    ASSERT_GT(shed_within(300ms, true), 0);
+  }
+
+  // Of a call every 10 ms, which the window holds back.
+  int shed_within(Duration length, bool heard) {
+    shed_ = 0;
+    for (Duration passed{}; passed < length; passed += 10ms) {
+      submit({.done = [this](const Completion& end) { shed_ += end.ending == Ending::kShed; }});
+      pass(10ms);
+      if (heard) hear(wire::BodiesPending{});
+    }
+    return shed_;
+  }
+
+ private:
+  int shed_ = 0;
+};
+
+TEST_F(InARush, SheddingEndsWhenTheGroupLosesItsLeader) {
+  feedback.live = false;
+  shed_within(100ms, true);
+  EXPECT_EQ(shed_within(3s, true), 0);
+}
+
+TEST_F(InARush, SheddingEndsWhenTheGroupFallsSilent) {
+  shed_within(600ms, false);
+  EXPECT_EQ(shed_within(3s, false), 0);
+}
+
+TEST_F(OneWrite, IsFollowedByAnUrgentReadThatBusyDisksDoNotShed) {
+  feedback.live = true;
+  answer(1);
+  ending.reset();
+  submit({.urgent = true, .done = [this](const Completion& end) { ending = end.ending; }});
+  pass(1ms);
+  for (uint64_t sequence = 2; sequence < 9; ++sequence)
+    answer(sequence, encode(wire::ParcelAnswer::no_time_for(0)));
+  answer(9);
+  EXPECT_EQ(ending, Ending::kAnswered);
+}
+
+TEST_F(OneWrite, IsFollowedByAReadWithoutRoomThatYieldsToAPurchaseAndIsShed) {
+  feedback.live = true;
+  feedback.grant.window_bytes = 1;
+  feedback.grant.shed_after_ms = 50;
+  answer(1);
+  std::optional<Ending> purchase;
+  submit({.done = [this](const Completion& end) { ending = end.ending; }});
+  pass(1ms);
+  submit({.urgent = true, .done = [&](const Completion& end) { purchase = end.ending; }});
+  answer(2, encode(wire::ParcelAnswer{0, wire::ParcelAnswer::kNoRoom}));
+  pass(60ms);
+  answer(3);
+  EXPECT_EQ(purchase, Ending::kAnswered);
+  EXPECT_EQ(ending, Ending::kShed);
+}
+
 // All word comes just after a probe, and so just after the displaced address has been asked.
 TEST_F(OneWrite, AsksAllForNewerMembersThoughItDoubtsTheOnesThatItHas) {
   Membership members = founding_membership(5);

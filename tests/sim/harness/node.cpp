@@ -66,9 +66,14 @@ class Node::Server final : private Observer {
   [[nodiscard]] bool exiting() const { return exiting_ != nullptr; }
 
  private:
+  [[nodiscard]] Duration slewed() const {
+    const auto [since, gain] = node_.slew_;
+    return std::chrono::duration_cast<Duration>((around_.scheduler.now() - since) * gain);
+  }
+
   void begin_turn() {
     const Instant now = around_.scheduler.now();
-    replica.set_time(now, true_time(now + node_.clock_error_ + node_.clock_steps_));
+    replica.set_time(now + slewed(), true_time(now + node_.clock_error_ + node_.clock_steps_));
     for (size_t taken = 0; taken < kDatagramsPerTurn && !bodies_.empty(); ++taken) {
       take(*bodies_.front().first, bodies_.front().second);
       bodies_.pop_front();
@@ -79,7 +84,8 @@ class Node::Server final : private Observer {
     const Instant next = replica.poll();
     check_format();
     log.flush();
-    return bodies_.empty() ? next : around_.scheduler.now();
+    if (!bodies_.empty()) return around_.scheduler.now();
+    return next == kNever ? next : next - slewed();
   }
 
   void check_format() {

@@ -82,6 +82,8 @@ class Node {
   void set_clock_error(Duration error) { clock_error_ = error; }
   // On top of that error.
   void step_clock(Duration step) { clock_steps_ += step; }
+  // From now on the clock that times its waits gains this part of the time. Call it once.
+  void slew_clock(double gain) { slew_ = {surroundings_.scheduler.now(), gain}; }
   [[nodiscard]] Duration clock_steps() const { return clock_steps_; }
   // What the operator does when its log says that the clocks cannot be told apart.
   void on_unclear_clocks(std::function<void()> set_clocks) { set_clocks_ = std::move(set_clocks); }
@@ -128,6 +130,7 @@ class Node {
   SpillRoom spill_room_;
   Duration clock_error_{};
   Duration clock_steps_{};
+  std::pair<Instant, double> slew_{};
   std::function<void()> set_clocks_;
   Duration start_time_{};
   std::unique_ptr<Process> starting_;

@@ -31,6 +31,17 @@ void Backlog::put_back(OpenCall call) {
   returned_.push_back(std::move(call));
 }
 
+void Backlog::put_off(std::vector<OpenCall> reads) {
+  if (reads.empty()) return;
+  for (const OpenCall& read : reads) bytes_ += read.bytes();
+  const auto rank = [](const OpenCall& call) { return std::pair(call.queued, call.tries == 0); };
+  std::ranges::stable_sort(reads, {}, rank);
+  const auto place = std::ranges::upper_bound(ordinary_, rank(reads.back()), {}, rank);
+  const auto first =
+      ordinary_.insert(place, std::move_iterator(reads.begin()), std::move_iterator(reads.end()));
+  std::ranges::inplace_merge(ordinary_.begin(), first, first + std::ssize(reads), {}, rank);
+}
+
 const OpenCall* Backlog::next(Instant now) const {
   const auto& queue = first_queue(*this);
   if (queue.empty()) return nullptr;

@@ -14,6 +14,7 @@ struct OpenCall : Call {
   uint8_t refusals = 0;  // How often a replica had no time to read its answer from the disk.
 
   [[nodiscard]] bool open() const { return static_cast<bool>(done); }
+  [[nodiscard]] bool is_plain_read() const { return kind == RequestKind::kRead && !urgent; }
   [[nodiscard]] size_t bytes() const { return command.size() + payload.size() + kOverheadBytes; }
   void end(Ending ending, Stamp stamp = {}, ByteView result = {}, const Stages& stages = {},
            uint8_t format = 0) {
@@ -31,6 +32,9 @@ class Backlog {
   // For a call whose body will get no answer. It goes before all that have not been sent, and
   // after those that were put back earlier.
   void put_back(OpenCall call);
+  // For the plain reads that a parcel had no room for. They wait among the unsent calls again, by
+  // their age, so they go after the urgent ones and may still be shed.
+  void put_off(std::vector<OpenCall> reads);
 
   // The call to send next, or null. While calls time out, it is the newest if the oldest has used
   // half of its time. Otherwise a slow group would be sent only calls that are about to be given

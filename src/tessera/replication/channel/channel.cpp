@@ -48,6 +48,7 @@ struct Channel::Parts {
   Flights flights{route, credit, timing, backlog, traffic};
   Instant last_sent;
   Instant next_deadline = kNever;
+  bool left_waiting = false;  // The last poll could not send every call.
 };
 
 void Channel::Parts::multicast(Flight& flight, uint64_t sequence, wire::Demand demand) {
@@ -103,7 +104,9 @@ void Channel::Parts::send_body(size_t most_bytes, ReplicaId relay, Instant now) 
   flight.charge += wire::kBodyCharge;
   credit.on_sent(flight.charge, now);
   const uint64_t sequence = flights.next_sequence(relay != kNoReplica, draws_of(flight));
-  const wire::Demand demand{.used_bytes = credit.used_bytes(),
+  // A relay passes on the largest use that it is told, so only a client that is held back tells.
+  const bool tells_use = relay == kNoReplica || backlog.bytes() > credit.grant().window_bytes;
+  const wire::Demand demand{.used_bytes = tells_use ? credit.used_bytes() : 0,
                             .awaited_ms = wire::Demand::ms_until(flight.awaited_until, now),
                             .shed = backlog.take_shed_count()};
   relay != kNoReplica ? submit_to_relay(flight, sequence, demand)
@@ -188,7 +191,7 @@ void Channel::on_datagram(const Datagram& datagram, Instant now) {
   }
   // This word ends any outage, which may have lasted far beyond the last poll.
   parts.backlog.excuse(parts.credit.outage_began(), now);
-  parts.credit.hear(message.feedback, now);
+  parts.credit.hear(message.feedback, now, parts.backlog.shedding(now));
   parts.flights.hear(message.feedback, now);
   const ReplicaId from = message.feedback.from;
   if (const auto* piece = std::get_if<wire::ParcelPiece>(&message.news)) {
@@ -212,8 +215,10 @@ Instant Channel::poll(Instant now) {
   const std::optional<Duration> limit = parts.credit.shed_after(parts.backlog.shedding(now), now);
   parts.backlog.excuse(parts.credit.outage_began(), now);
   if (!parts.credit.grant().sheds()) parts.backlog.on_room(parts.credit.heard());
-  parts.backlog.shed(limit, now);
+  // Calls that have waited only for this poll first get their chance to leave.
+  parts.backlog.shed(parts.left_waiting ? limit : std::nullopt, now);
   Instant next = parts.send_bodies(now);
+  parts.left_waiting = parts.backlog.size() > 0;
   next = std::min(next, parts.backlog.next_shed(limit, now));
   if (parts.flights.empty() && parts.backlog.size() == 0) return next;
   return std::min({next, parts.flights.next_chase(now), parts.next_deadline});

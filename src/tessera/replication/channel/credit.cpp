@@ -4,12 +4,14 @@ namespace tessera::channel {
 namespace {
 
 constexpr Duration kGrantLife = 500ms;
+// A grant allows a longer wait than this only for a queue that may come from a fault.
+constexpr Duration kLongestWaitInARush = 100ms;
 // Taken off each client's part of the relays' queue, so that equal clients keep to their windows.
 constexpr size_t kWindowsOfAnEqual = 3;
 
 }  // namespace
 
-void Credit::hear(const wire::Feedback& feedback, Instant now) {
+void Credit::hear(const wire::Feedback& feedback, Instant now, bool shedding) {
   if (!feedback.live && last_word_was_live_ && now < heard_ + timing_.lease()) return;
   const ReplicaSet open = grant_.open;
   grant_ = feedback.grant;
@@ -28,6 +30,7 @@ void Credit::hear(const wire::Feedback& feedback, Instant now) {
   const bool was_live = std::exchange(last_word_was_live_, feedback.live) && live(now);
   if (feedback.live) {
     live_until_ = now + timing_.lease();
+    overloaded_ = shedding || grant_.shed_after_ms * 1ms <= kLongestWaitInARush;
     if (!was_live) resends_paid_ = std::min(resends_paid_, now);
   }
   reserve_bytes_ = whole_reserve_ = feedback.reserve_bytes;
@@ -100,7 +103,7 @@ bool Credit::take_repeat(Instant now) {
 
 std::optional<Duration> Credit::shed_after(bool shedding, Instant now) const {
   // However seldom it hears the group, older word may be of a rush that is over.
-  const bool current = shedding || (last_word_was_live_ && (heard_ >= now - kGrantLife || idle()));
+  const bool current = last_word_was_live_ && (shedding ? recent(now) : heard_ >= now - kGrantLife);
   if (!current || !grant_.sheds()) return std::nullopt;
   return grant_.shed_after_ms * 1ms;
 }

@@ -13,8 +13,9 @@ class Credit {
  public:
   explicit Credit(const Timing& timing) : timing_(timing) {}
 
-  // A replica that is cut off has no say while the group is heard.
-  void hear(const wire::Feedback& feedback, Instant now);
+  // A replica that is cut off has no say while the group is heard. `shedding` is whether this
+  // client has just shed calls.
+  void hear(const wire::Feedback& feedback, Instant now, bool shedding = false);
   void on_sent(size_t charge, Instant now);
   // What is sent again gets one window in each round trip. After an outage it is far more than
   // that.
@@ -51,11 +52,13 @@ class Credit {
   }
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] Instant outage_heard() const { return outage_heard_; }
-  // When the grant lapses or lapsed. Never, if the last one told of an overload.
-  [[nodiscard]] Instant outage_began() const { return grant_.sheds() ? kNever : live_until_; }
+  // When the grant lapses or lapsed. Never, if the group was overloaded until then.
+  [[nodiscard]] Instant outage_began() const {
+    return overloaded_ && grant_.sheds() ? kNever : live_until_;
+  }
   [[nodiscard]] Duration probe_gap() const { return probe_gap_; }
   // How long a call may wait before it is the excess. Empty unless the group is past its capacity.
-  // An outage is no overload, unless the client was `shedding` already.
+  // An outage is no overload. A client that is `shedding` already believes older word.
   [[nodiscard]] std::optional<Duration> shed_after(bool shedding, Instant now) const;
 
  private:
@@ -73,6 +76,7 @@ class Credit {
   Instant outage_heard_ = Instant::min();
   Instant live_until_ = Instant::min();
   bool last_word_was_live_ = false;
+  bool overloaded_ = false;   // When the group last had a leader.
   size_t whole_reserve_ = 0;  // What the last word allowed.
   size_t reserve_bytes_ = 0;  // What is left of it.
   Duration probe_gap_{};

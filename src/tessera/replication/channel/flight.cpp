@@ -8,7 +8,7 @@ constexpr size_t kMaxParcels = 4;
 // Past its deadline, a call ends once its answer has not grown for this long, or for its timeout.
 constexpr Duration kLongestLull = 2s;
 // Each try may go to another replier, so one slow disk sheds next to nothing. A repeated write is
-// tried until its deadline, since only its answer tells whether it was done.
+// tried until its deadline, since only its answer tells whether it was done. So is an urgent read.
 constexpr uint8_t kMaxRefusals = 3;
 
 // Only a parcel that began in time counts, so that fresh starts cannot keep a call open for ever.
@@ -18,35 +18,34 @@ bool waits_for_parcel(const OpenCall& call, Instant began) {
 
 }  // namespace
 
-void Flight::answer(ByteView parcel, uint8_t format, Stages stages, Backlog& backlog, Instant began,
-                    Instant now) {
+void Flight::answer(ByteView parcel, uint8_t format, Stages stages, Backlog& backlog) {
   Reader reader(parcel);
+  std::vector<OpenCall> without_room;
   for (wire::ParcelAnswer answer; !reader.done() && reader.get(answer);) {
     if (answer.request >= calls.size() || !calls[answer.request].open()) continue;
     --open_calls;
     answered_in_part = true;
     OpenCall& call = calls[answer.request];
     if (answer.stamp == wire::ParcelAnswer::kNoRoom) {
-      if (!answer.result.empty() && call.kind == RequestKind::kRead &&
-          ++call.refusals == kMaxRefusals) {
+      if (!answer.result.empty() && call.is_plain_read() && ++call.refusals == kMaxRefusals) {
         call.end(Ending::kShed);
-        continue;
+      } else if (call.is_plain_read()) {
+        without_room.push_back(std::exchange(call, {}));
+      } else {
+        backlog.put_back(std::exchange(call, {}));
       }
-      // It has waited for others' answers, which says nothing of how long its own will take.
-      if (waits_for_parcel(call, began))
-        call.deadline += std::min(now - began, kNever - call.deadline);
-      backlog.put_back(std::exchange(call, {}));
       continue;
     }
     stages[Stage::kBody] = (sent - call.queued).count();
     call.end(Ending::kAnswered, answer.stamp, answer.result, stages, format);
   }
+  backlog.put_off(std::move(without_room));
 }
 
 void Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes,
                   const Stages& stages, Backlog& backlog, Instant now) {
   if (parcel.total > wire::kMaxParcelBytes) return;
-  if (!parcel.digest) return answer(bytes, parcel.format, stages, backlog, now, now);
+  if (!parcel.digest) return answer(bytes, parcel.format, stages, backlog);
   if (std::ranges::count(finished, *parcel.digest) > 0) return;
   auto found = std::ranges::find(parcels, *parcel.digest, &Pull::digest);
   if (found == parcels.end()) {
@@ -57,7 +56,7 @@ void Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView byte
     if (!found->assembly().complete()) return;
     if (finished.size() == kMaxParcels) finished.erase(finished.begin());
     finished.push_back(*parcel.digest);
-    answer(found->assembly().bytes(), parcel.format, stages, backlog, found->began(), now);
+    answer(found->assembly().bytes(), parcel.format, stages, backlog);
   }
   parcels.erase(found);
 }

@@ -39,9 +39,7 @@ struct Flight {
  private:
   // Its deadline, or later while a parcel is arriving for a caller who still waits.
   [[nodiscard]] Instant due(const OpenCall& call) const;
-  // The parcel has been arriving from `began` until `now`.
-  void answer(ByteView parcel, uint8_t format, Stages stages, Backlog& backlog, Instant began,
-              Instant now);
+  void answer(ByteView parcel, uint8_t format, Stages stages, Backlog& backlog);
 };
 
 }  // namespace tessera::channel

@@ -214,7 +214,9 @@ void Flights::ask_relay(Instant now) {
 }
 
 void Flights::hear(const wire::Feedback& feedback, Instant now) {
-  relay_wait_ = feedback.relay_wait_ms > 0 ? 1ms * feedback.relay_wait_ms : timing_.first_probe();
+  // A replica that has relayed nothing cannot say that relays are quicker than they have said.
+  relay_wait_ = feedback.relay_wait_ms > 0 ? 1ms * feedback.relay_wait_ms
+                                           : std::max(relay_wait_, timing_.first_probe());
   if (!watch_.hear(feedback, now)) return;
   TESSERA_MARK("relay given up");
   const ReplicaId relay = std::exchange(watch_, {}).relay();

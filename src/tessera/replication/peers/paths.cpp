@@ -12,6 +12,13 @@ bool Paths::PeriodLeast::add(Duration sample, Instant now) {
   return true;
 }
 
+// Clocks that run apart add to the delay of one direction, but not to the round trip.
+void Paths::Path::discount_drift(Duration trip) {
+  if (queue < kStanding / 4) empty_trip = trip - queue;
+  empty_trip = std::min(empty_trip, trip);
+  queue = std::min(queue, trip - empty_trip);
+}
+
 void Paths::hear(ReplicaId from, bool new_run, const wire::Status& status,
                  std::optional<Duration> round_trip) {
   const Instant now = context_.now;
@@ -25,6 +32,7 @@ void Paths::hear(ReplicaId from, bool new_run, const wire::Status& status,
   if (!flooded() || delay < path.least_delay.get()) path.least_delay.add(delay, now);
   path.heard = now;
   path.queue = delay - path.least_delay.get();
+  if (round_trip) path.discount_drift(*round_trip);
   path.its_queue = status.queue_ms * 1ms;
   if (round_trip) {
     // No empty path is slower than this was. A pause at either end must have passed for distance.

@@ -72,10 +72,12 @@ class Paths {
     wire::RoundTrip round_trip;
     wire::RoundTrip distance;
     wire::RecentLeast least_delay;  // The difference between the two clocks on an empty path.
+    Duration empty_trip{};          // The least round trip since the way here was last empty.
     Instant heard;
     Duration queue{};
     Duration its_queue{};
 
+    void discount_drift(Duration trip);
     // When its last status would have come on an empty path.
     [[nodiscard]] Instant drained() const { return heard - queue; }
   };

@@ -43,6 +43,7 @@ bool Relay::on_submit(Run client, const wire::Origin& origin, const wire::Submit
                             packed.count,
                             packed.count});
   builder_.add(packed);
+  filling_.held_at = std::max(filling_.held_at, submit.demand.used_bytes);
   filling_.shed += submit.demand.shed;
   filling_.awaited_until =
       std::max(filling_.awaited_until, context_.now + submit.demand.awaited_ms * 1ms);
@@ -81,14 +82,16 @@ void Relay::send(Pack pack) {
     keepers =
         (keepers & ~only(wire::draw_one(built.digest.words[0], {}, keepers))) | only(context_.id);
   }
+  // The mean would hide one heavy client, whose window must grow while the group has room.
+  const auto used = std::max<uint32_t>((open_bytes_ + pack.charge) / clients_ + 1,
+                                       grant.sheds() || !waiting_.empty() ? 0 : pack.held_at);
   const wire::BodyPiece piece{
       .sequence = sequence,
       .digest = built.digest,
       .core_size = built.core_size,
       .extra_size = static_cast<uint32_t>(built.bytes.size() - built.core_size),
       .keepers = keepers,
-      .demand = {static_cast<uint32_t>((open_bytes_ + pack.charge) / clients_ + 1),
-                 static_cast<uint16_t>(pack.parts.size()),
+      .demand = {used, static_cast<uint16_t>(pack.parts.size()),
                  wire::Demand::ms_until(pack.awaited_until, context_.now), pack.shed}};
   if (context_.now < pack.awaited_until) pack.body = pool_.admit(run_, {}, piece, true);
   if (!pack.body) return turn_away(pack);

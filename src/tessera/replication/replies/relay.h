@@ -58,6 +58,7 @@ class Relay {
     std::bitset<kMaxRequestsPerBody> answered;
     size_t unanswered = 0;  // Parts.
     uint64_t shed = 0;      // By its clients' word.
+    uint32_t held_at = 0;   // The largest window that holds one of them back.
     Instant awaited_until;
     wire::BuiltBody built;  // Until it is sent.
     bodies::BodyPtr body;   // From then on.
