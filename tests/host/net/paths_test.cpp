@@ -10,7 +10,8 @@
 namespace tessera::net {
 namespace {
 
-constexpr uint32_t kHost = 1;
+constexpr Address kHost{1, 7000};
+constexpr Address kNeighbour{1, 7100};
 constexpr Duration kSoon = 310ms;
 
 class OnePath : public testing::Test {
@@ -24,13 +25,13 @@ class OnePath : public testing::Test {
       }
     };
     for (const Instant end = now_ + time; now_ < end; now_ += gap) {
-      paths_.on_sent(kHost, bytes, now_, probe, between_replicas_);
+      paths_.on_sent(to_, bytes, now_, probe, between_replicas_);
       for (; !echoes_.empty(); echoes_.pop_front()) paths_.on_echo(echoes_.front(), now_, probe);
       lowest_ = std::min(lowest_, limit());
     }
   }
 
-  size_t limit() { return paths_.limit(kHost); }
+  size_t limit() { return paths_.limit(to_); }
 
   bool finds_a_narrow_one_at_once() {
     carries_ = 1450;
@@ -54,6 +55,7 @@ class OnePath : public testing::Test {
     });
   }
 
+  Address to_ = kHost;
   size_t route_ = 8972;
   size_t carries_ = 8972;
   bool between_replicas_ = false;
@@ -65,6 +67,23 @@ class OnePath : public testing::Test {
   Instant now_{1h};
   Paths paths_{[this](uint32_t /*ip*/) { return route_; }, 7};
 };
+
+TEST_F(OnePath, StaysNarrowBesideAWideOneToTheSameAddress) {
+  ASSERT_TRUE(finds_a_narrow_one_at_once());
+  to_ = kNeighbour;
+  EXPECT_EQ(limit(), 1422);
+  carries_ = 8972;
+  send_for(2s);
+  EXPECT_EQ(limit(), 8972);
+  EXPECT_EQ(paths_.limit(kHost), 1422);
+}
+
+TEST_F(OnePath, IsFoundToBeNarrowThoughAnotherToTheSameAddressHasProvedWide) {
+  send_for(10ms);
+  to_ = kNeighbour;
+  EXPECT_TRUE(finds_a_narrow_one_at_once());
+  EXPECT_EQ(paths_.limit(kHost), 8972);
+}
 
 // The parameter says whether the path is between replicas.
 class PromptPath : public OnePath, public testing::WithParamInterface<bool> {
@@ -140,7 +159,7 @@ TEST(ManyPaths, ThatBeginTogetherAreNotCheckedTogether) {
   for (Instant now{1h}; now < Instant{1h + 10s}; now += 5ms) {
     std::vector<PathProbe> echoes;
     const auto probe = [&](const PathProbe& sent) { echoes.push_back(sent); };
-    for (uint32_t host = 1; host <= 1000; ++host) paths.on_sent(host, 1400, now, probe);
+    for (uint32_t host = 1; host <= 1000; ++host) paths.on_sent({host}, 1400, now, probe);
     ASSERT_LT(echoes.size(), 100);
     for (const PathProbe& echo : std::exchange(echoes, {})) paths.on_echo(echo, now, probe);
   }
@@ -166,7 +185,8 @@ TEST_F(OnePath, ASoundOneCostsAProbeASecondAtMostAndFewerWhenQuiet) {
 TEST_F(OnePath, AnEchoOfAnotherCheckProvesNothing) {
   carries_ = 1472;
   send_for(kSoon);
-  paths_.on_echo({kHost, 7, 1, 8972}, now_, [](const PathProbe& /*probe*/) {});
+  paths_.on_echo({kHost.ip, 7 << 16 | kHost.port, 1, 8972}, now_,
+                 [](const PathProbe& /*probe*/) {});
   EXPECT_EQ(limit(), 1472);
 }
 

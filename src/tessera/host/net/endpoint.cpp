@@ -25,6 +25,9 @@ KeyKind opposite_of(KeyKind key) {
   return kOpposites[static_cast<size_t>(key)];
 }
 
+// Both ports of a replica's peer are on one machine.
+Address path_to(Address to, KeyKind key) { return key == KeyKind::kReplica ? Address{to.ip} : to; }
+
 }  // namespace
 
 std::string describe(const Stranger& stranger) {
@@ -71,7 +74,7 @@ void Endpoint::send(GroupId group, std::span<const Address> to, KeyKind key, Byt
   absl::InlinedVector<Address, kMaxReplicas> narrow;
   bool composed = false;
   for (const Address receiver : to) {
-    if (large && bytes > paths_.limit(receiver.ip)) {
+    if (large && bytes > paths_.limit(path_to(receiver, key))) {
       narrow.push_back(receiver);
       continue;
     }
@@ -85,7 +88,7 @@ void Endpoint::send(GroupId group, std::span<const Address> to, KeyKind key, Byt
     if (is_loopback(receiver.ip)) continue;
     if (time == Instant{}) time = now();
     paths_.on_sent(
-        receiver.ip, bytes, time,
+        path_to(receiver, key), bytes, time,
         [&](const PathProbe& probe) { send_probe(group, receiver, key, probe); },
         key == KeyKind::kReplica);
   }
@@ -100,14 +103,14 @@ void Endpoint::flush() {
   sealer_.seal(drafts_, outbox_.composed());
   drafts_.clear();
   outbox_.flush();
-  for (const uint32_t ip : outbox_.take_narrow_routes()) paths_.on_refused(ip);
+  for (const Address to : outbox_.take_narrow_routes()) paths_.on_refused(to);
 }
 
 void Endpoint::send_slices(Draft draft, std::span<const Address> to, ByteView head, ByteView tail) {
   Bytes whole = copy_of(head);
   append(whole, tail);
   Slice slice{static_cast<uint32_t>(++messages_sliced_), static_cast<uint16_t>(whole.size())};
-  const size_t room = datagram_bytes(to) - kSealBytes - sizeof kSliceTag - sizeof slice;
+  const size_t room = datagram_bytes(to, draft.kind) - kSealBytes - sizeof kSliceTag - sizeof slice;
   wire::for_each_piece({{0, slice.total}}, room, slice.total,
                        [&](wire::Range range, bool /*last*/) {
                          slice.offset = range.begin;
@@ -128,10 +131,10 @@ void Endpoint::send_probe(GroupId group, Address to, KeyKind key, const PathProb
   outbox_.address_alone_to(to);
 }
 
-size_t Endpoint::datagram_bytes(std::span<const Address> to) {
+size_t Endpoint::datagram_bytes(std::span<const Address> to, KeyKind key) {
   size_t bytes = kMaxDatagramBytes;
   for (const Address receiver : to) {
-    if (receiver != Address{}) bytes = std::min(bytes, paths_.limit(receiver.ip));
+    if (receiver != Address{}) bytes = std::min(bytes, paths_.limit(path_to(receiver, key)));
   }
   return bytes;
 }

@@ -54,7 +54,7 @@ class Endpoint {
   bool receive(size_t max_reads, Handler handle);
 
   // The largest datagram that reaches all of these whole, as far as is known. It ignores zeros.
-  size_t datagram_bytes(std::span<const Address> to);
+  size_t datagram_bytes(std::span<const Address> to, KeyKind key = KeyKind::kSale);
   // Grows whenever that may have changed.
   [[nodiscard]] uint64_t path_changes() const { return paths_.changes(); }
 

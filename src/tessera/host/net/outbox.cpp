@@ -98,7 +98,7 @@ void Outbox::count_refusal(const msghdr& refused) {
   const auto* name = static_cast<const sockaddr_in*>(refused.msg_name);
   const Address to{ntohl(name->sin_addr.s_addr), ntohs(name->sin_port)};
   if (errno == EMSGSIZE) {
-    if (std::ranges::count(narrow_routes_, to.ip) == 0) narrow_routes_.push_back(to.ip);
+    if (std::ranges::count(narrow_routes_, to) == 0) narrow_routes_.push_back(to);
   } else if (errno != EAGAIN && errno != ENOBUFS) {
     sent_.failed += refused.msg_iovlen;
     sent_.failed_to = to;

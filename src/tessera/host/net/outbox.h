@@ -39,8 +39,8 @@ class Outbox {
   void address_alone_to(Address to);
   void flush();
 
-  // The hosts whose routes have refused a datagram as too large, since the last call.
-  std::vector<uint32_t> take_narrow_routes() { return std::exchange(narrow_routes_, {}); }
+  // The addresses whose routes have refused a datagram as too large, since the last call.
+  std::vector<Address> take_narrow_routes() { return std::exchange(narrow_routes_, {}); }
 
   [[nodiscard]] const Sent& sent() const { return sent_; }
 
@@ -80,7 +80,7 @@ class Outbox {
   absl::flat_hash_map<uint64_t, uint32_t> last_train_;  // By receiver.
   std::vector<iovec> vectors_;
   std::vector<mmsghdr> headers_;
-  std::vector<uint32_t> narrow_routes_;
+  std::vector<Address> narrow_routes_;
   Sent sent_;
 };
 

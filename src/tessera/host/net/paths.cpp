@@ -25,33 +25,45 @@ constexpr Duration kLull = 5s;
 // For a round that gets no echo at all, as from a host that is down.
 constexpr Duration kFirstPatience = 200ms;
 constexpr Duration kLongestPatience = 2s;
-// Past this many hosts, all are forgotten and found again.
+// Past this many paths, those of single ports are forgotten and found again.
 constexpr size_t kMaxPaths = 65536;
 
 }  // namespace
 
-Paths::Path& Paths::find(uint32_t ip) {
-  if (const auto known = paths_.find(ip); known != paths_.end()) return known->second;
-  if (paths_.size() >= kMaxPaths) paths_.clear();
-  Path& path = paths_[ip];
-  path.limit = UINT32_MAX;
-  read_route(ip, path);
+Paths::Path& Paths::find(Address to) {
+  const std::pair key(to.ip, to.port);
+  if (const auto known = paths_.find(key); known != paths_.end()) return known->second;
+  if (paths_.size() >= kMaxPaths)
+    absl::erase_if(paths_, [](const auto& entry) { return entry.first.second != 0; });
+  if (hosts_.size() >= kMaxPaths) hosts_.clear();
+  const Host host = hosts_[to.ip];
+  Path& path = paths_[key] = {.route = host.route, .limit = host.limit};
+  if (path.route == 0) read_route(to.ip, path);
   return path;
 }
 
-void Paths::set_limit(Path& path, uint32_t bytes) {
-  if (std::exchange(path.limit, bytes) != bytes) ++changes_;
+void Paths::set_limit(uint32_t ip, Path& path, uint32_t bytes) {
+  if (std::exchange(path.limit, bytes) == bytes) return;
+  hosts_[ip] = {path.route, bytes};
+  ++changes_;
+}
+
+void Paths::on_refused(Address to) {
+  for (const uint16_t port : {uint16_t{0}, to.port}) {
+    if (const auto known = paths_.find(std::pair(to.ip, port)); known != paths_.end())
+      read_route(to.ip, known->second);
+  }
 }
 
 // The route also knows what ICMP has said of the path.
 void Paths::read_route(uint32_t ip, Path& path) {
   path.route = std::max<uint32_t>(route_bytes_(ip), kFloorBytes);
-  set_limit(path, std::min(path.limit, path.route));
+  set_limit(ip, path, std::min(path.limit, path.route));
   path.check.wanted = std::min(path.check.wanted, path.limit);
 }
 
-void Paths::on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send, bool between_replicas) {
-  Path& path = find(ip);
+void Paths::on_sent(Address to, size_t bytes, Instant now, SendProbe send, bool between_replicas) {
+  Path& path = find(to);
   Check& check = path.check;
   const Duration since = now - path.probed;
   ++path.sent;
@@ -71,13 +83,13 @@ void Paths::on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send, bool
     path.check_at = kNever;
     // With room to spare, so that growing datagrams cause few checks.
     check = {
-        .id = ++last_check_,
+        .id = ++last_check_ << 16 | to.port,
         .wanted = std::clamp<uint32_t>(2 * bytes, std::min(path.proven, path.limit), path.limit),
         .patience = kFirstPatience};
     // Nothing else tells that a route has widened.
-    if (path.probed != Instant{}) read_route(ip, path);
+    if (path.probed != Instant{}) read_route(to.ip, path);
   }
-  send_round(ip, path, now, send);
+  send_round(to.ip, path, now, send);
 }
 
 void Paths::send_round(uint32_t ip, Path& path, Instant now, SendProbe send) {
@@ -104,18 +116,18 @@ void Paths::send_round(uint32_t ip, Path& path, Instant now, SendProbe send) {
 }
 
 void Paths::on_echo(const PathProbe& echo, Instant now, SendProbe send) {
-  const auto found = paths_.find(echo.ip);
+  const auto found = paths_.find(std::pair(echo.ip, static_cast<uint16_t>(echo.check)));
   if (found == paths_.end()) return;
   Path& path = found->second;
   Check& check = path.check;
   if (echo.check != check.id || echo.bytes > path.route) return;
-  set_limit(path, std::max(path.limit, echo.bytes));
+  set_limit(echo.ip, path, std::max(path.limit, echo.bytes));
   check.best = std::max(check.best, echo.bytes);
   if (check.best < check.wanted) {
     if (echo.bytes != kFloorBytes || echo.round != check.round) return;
     read_route(echo.ip, path);
     if (++check.doubts < kDoubtsToNarrow) return send_round(echo.ip, path, now, send);
-    set_limit(path, std::min(path.limit, check.best));
+    set_limit(echo.ip, path, std::min(path.limit, check.best));
   }
   check.wanted = 0;
   path.proven = check.best;

@@ -1,4 +1,4 @@
-// How large a datagram the path to each host carries. See docs/sealing.md.
+// How large a datagram the path to each peer or caller carries. See docs/sealing.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,14 +8,15 @@
 #include <random>
 
 #include "tessera/base/time.h"
+#include "tessera/replication/wire/ids.h"
 
 namespace tessera::net {
 
 // Padded to `bytes` on the way out. The receiver echoes it without the padding.
 struct PathProbe {
   using Growable = void;
-  uint32_t ip = 0;  // Names the path, since the echo may come from another address.
-  uint64_t check = 0;
+  uint32_t ip = 0;     // Names the path, since the echo may come from another address.
+  uint64_t check = 0;  // Its lowest 16 bits are the path's port.
   uint32_t round = 0;
   uint32_t bytes = 0;
 };
@@ -23,6 +24,9 @@ struct PathProbe {
 // A path is taken to carry what its route does, and that is checked with probes while large
 // datagrams use it. It needs no ICMP, and no timer: a round's probes go largest first, so the echo
 // of its last and smallest shows that the others have had their chance.
+//
+// Each port has its own path, since several machines may share an address through NAT. Port 0
+// stands for all the ports of one machine.
 class Paths {
  public:
   // Every IPv4 path carries this.
@@ -36,14 +40,14 @@ class Paths {
       : route_bytes_(std::move(route_bytes)), last_check_(seed), random_(seed) {}
 
   // The largest datagram to send there.
-  size_t limit(uint32_t ip) { return find(ip).limit; }
+  size_t limit(Address to) { return find(to).limit; }
   // Call after sending a datagram of more than kFloorBytes. A path `between_replicas` is checked
   // often however little it carries: there are few, and one that narrows can stop the whole group.
-  void on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send,
+  void on_sent(Address to, size_t bytes, Instant now, SendProbe send,
                bool between_replicas = false);
   void on_echo(const PathProbe& echo, Instant now, SendProbe send);
   // The kernel has refused a datagram as too large for the route.
-  void on_refused(uint32_t ip) { read_route(ip, find(ip)); }
+  void on_refused(Address to);
 
   // Grows whenever a limit changes.
   [[nodiscard]] uint64_t changes() const { return changes_; }
@@ -67,13 +71,20 @@ class Paths {
     Check check;
   };
 
-  Path& find(uint32_t ip);
-  void set_limit(Path& path, uint32_t bytes);
+  // What was last found of any path to an address. A new port there starts from it.
+  struct Host {
+    uint32_t route = 0;
+    uint32_t limit = UINT32_MAX;
+  };
+
+  Path& find(Address to);
+  void set_limit(uint32_t ip, Path& path, uint32_t bytes);
   void read_route(uint32_t ip, Path& path);
   static void send_round(uint32_t ip, Path& path, Instant now, SendProbe send);
 
   RouteBytes route_bytes_;
-  absl::flat_hash_map<uint32_t, Path> paths_;
+  absl::flat_hash_map<std::pair<uint32_t, uint16_t>, Path> paths_;
+  absl::flat_hash_map<uint32_t, Host> hosts_;
   uint64_t last_check_;
   std::minstd_rand random_;
   uint64_t changes_ = 0;

@@ -119,7 +119,7 @@ void Link::set_peers(std::vector<Address> peers) {
 }
 
 void Link::fit_to_paths() {
-  const size_t bytes = std::max(data_.datagram_bytes(peers_), kMinDatagramBytes);
+  const size_t bytes = std::max(data_.datagram_bytes(peers_, KeyKind::kReplica), kMinDatagramBytes);
   path_changes_ = data_.path_changes();
   if (std::exchange(datagram_bytes_, bytes) == bytes) return;
   spdlog::info("the paths to its peers carry datagrams of up to {} bytes", bytes);
