@@ -71,7 +71,7 @@ void export_orders(SaleSession& session, bool byte_order_mark) {
   if (byte_order_mark) write_output("\xEF\xBB\xBF");
   if (!session.wants_json()) write_output(order_csv_header());
   for (api::ExportOrders next{.with_payloads = session.wants_json()};;) {
-    const client::Reply reply = session.call(next);
+    const client::Reply reply = session.read_page(next);
     const std::vector<api::Order>& orders = reply.as<api::OrderPage>().orders;
     // Last, so that an export which fails gives nothing to archive with.
     if (orders.empty()) return fmt::print(stderr, "seen: {}\n", next.seen);

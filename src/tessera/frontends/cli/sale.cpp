@@ -117,7 +117,7 @@ void show_map(SaleSession& session, const SaleFlags& flags) {
 void show_changes(SaleSession& session, const SaleFlags& flags) {
   constexpr Duration kPollGap = 200ms;
   for (api::Cursor cursor = json::parse_decimal(flags.cursor.value_or("0"), "the cursor");;) {
-    const client::Reply reply = session.call(api::ReadChanges{cursor});
+    const client::Reply reply = session.read_page(api::ReadChanges{cursor});
     const auto& [changes, next] = reply.as<api::ChangePage>();
     const api::SeatIndex& index = session.index_for(reply);
     cursor = next - changes.size();

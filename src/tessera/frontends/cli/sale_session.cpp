@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "tessera/frontends/cli/sale_input.h"
 #include "tessera/frontends/cli/sale_output.h"
+#include "tessera/host/os/clock.h"
 #include "tessera/tickets/json/results.h"
 
 namespace tessera::cli {
@@ -123,6 +126,16 @@ client::Reply SaleSession::try_call(api::Command command) {
   request.id = request_id();
   request.payload = copy_of(bytes_of(payload_));
   return operation_.after_write(client().call(std::move(request)));
+}
+
+client::Reply SaleSession::read_page(const api::Command& command) {
+  constexpr Duration kPauseAfterShed = 200ms;
+  for (const Instant deadline = os::now() + timeout_;;
+       std::this_thread::sleep_for(kPauseAfterShed)) {
+    client::Reply reply = try_call(command);
+    if (reply.cause != client::Cause::kShed || os::now() >= deadline)
+      return require_done(std::move(reply));
+  }
 }
 
 client::Reply SaleSession::try_amend(client::Amendment amendment) {

@@ -48,6 +48,8 @@ class SaleSession {
   // Sends the command to the event, or to the catalogue if it is one of those.
   client::Reply call(api::Command command) { return require_done(try_call(std::move(command))); }
   client::Reply try_call(api::Command command);
+  // Like `call`, for one of many reads. If it is shed, it is tried again until the timeout.
+  client::Reply read_page(const api::Command& command);
   // The session fills in the event, the key, the payload and the timeout.
   client::Reply try_amend(client::Amendment amendment);
   // Gives back a reply that is done.
