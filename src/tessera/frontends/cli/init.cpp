@@ -7,6 +7,7 @@
 
 #include "tessera/frontends/cli/cluster_flags.h"
 #include "tessera/frontends/cli/commands.h"
+#include "tessera/frontends/cli/replacements.h"
 #include "tessera/host/admin/procedures.h"
 #include "tessera/host/client/roster.h"
 #include "tessera/host/config/layout.h"
@@ -40,6 +41,7 @@ struct AddGroupFlags {
 };
 
 void add_group(const AddGroupFlags& flags) {
+  record_missed_replacements(flags.cluster);
   const std::string& file = flags.cluster.file;
   cluster::PortLeases ports(file);
   const client::Options options =

@@ -4,6 +4,7 @@
 #include "tessera/frontends/cli/cluster_flags.h"
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/init.h"
+#include "tessera/frontends/cli/replacements.h"
 #include "tessera/host/admin/procedures.h"
 #include "tessera/host/client/roster.h"
 
@@ -40,6 +41,7 @@ void replace(const MemberFlags& flags) {
     config::name_of(cluster, place.group, place.replica);
     cluster.groups[place.group].names[place.replica] = flags.address;
   };
+  record_missed_replacements(flags.cluster);
   client::Client asker(
       client::load_options(flags.cluster.file, KeyKind::kOperator, flags.cluster.key_folder()));
   // A bad address, or a file that cannot be written, must show before the group has changed.

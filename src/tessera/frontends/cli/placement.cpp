@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "tessera/frontends/cli/commands.h"
+#include "tessera/frontends/cli/replacements.h"
 #include "tessera/frontends/cli/sale_session.h"
 #include "tessera/host/admin/client.h"
 #include "tessera/host/client/roster.h"
@@ -230,6 +231,7 @@ void retire(const GroupFlags& flags) {
   if (flags.group == api::kHeir) {
     throw std::runtime_error("group 0 has the catalogue, so it can be drained but not retired");
   }
+  record_missed_replacements(flags.cluster, flags.group);
   const config::Cluster before = config::load_cluster(flags.cluster.file);
   GroupSession session(flags);
   const api::Roster roster = client::read_roster(session.client());
