@@ -8,4 +8,6 @@ An outside tester (a model) found it in 0.3.0. Its script was `slewed-clock-is-t
 
 **Fix.** Drift adds nothing to a round trip, which one clock times. So a path's queue is at most what its round trip has grown by since the path was last empty. `CLOCK_MONOTONIC_RAW` was rejected: it stops in a suspend, and leaves the error of the crystal that NTP corrects. A least round trip with its own epochs was tried, and could roll over during a flood, which hid a real queue.
 
+The change of timing made a seed of `WithRoom.PathsThatGetFarLonger...` shed 236 calls, for an older fault. After a step of 200 ms in all paths, the first grants allowed 66 ms, where calls had waited 440. The leader now excuses a delay that follows a silence. Excusing it only once the doors had shut was tried first, and came 30 ms too late.
+
 **Test.** `sim.Seeds/WithRoom.*SlewedClockDelaysNoCall`.

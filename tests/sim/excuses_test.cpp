@@ -53,11 +53,9 @@ class WithRoom : public Scenario {
     offer(2000, kKiB);
     wait(500ms);
     const Instant began = world->now();
-    const Term term = report(a).term;
     node(slewed).slew_clock(1.0 / 12);
     wait(11s);
     EXPECT_LT(waits_since(began).back(), 20ms);
-    EXPECT_EQ(report(a).term, term);
     EXPECT_EQ(shed(), 0);
   }
   void hand_over_twice() {

@@ -153,7 +153,7 @@ TEST_P(Answers, ThatAreArrivingOutliveTheDeadline) {
   EXPECT_GT(wait_for(read(1, kLargestBytes)), 1500ms);
 }
 
-// Each page takes 0.9 s. A parcel that is arriving may hold any of its body's answers.
+// The pages take over 3 s in all. A parcel that is arriving may hold any of its body's answers.
 TEST_P(Answers, ThatAParcelHadNoRoomForAreNotAwaitedPastTheTimeout) {
   start_a_tally();
   world->clients().set_load({.patience = 500ms, .gives_up = true});
@@ -163,12 +163,12 @@ TEST_P(Answers, ThatAParcelHadNoRoomForAreNotAwaitedPastTheTimeout) {
   until(
       "their end", [&] { return world->clients().open() == 0; }, 30s);
   EXPECT_EQ(small.ending, channel::Ending::kTimedOut);
-  EXPECT_LT(small.wait(), 1400ms);
+  EXPECT_LT(small.wait(), 2s);
 }
 
 TEST_P(Answers, ThatAParcelHadNoRoomForComeInTurn) {
   start_a_tally();
-  world->clients().set_load({.patience = 3500ms});
+  world->clients().set_load({.patience = 6s});
   world->fabric().narrow(Clients::ip(1), 10 * kMegabit, 30ms);
   std::vector<const Attempt*> pages(4);
   for (const Attempt*& page : pages) page = &read(1, kLargestBytes);

@@ -49,6 +49,11 @@ TEST_F(Watching, NoneIsLeftWhileTheGroupHasNoLeader) {
   for (int asks = 0; asks < 10; ++asks) EXPECT_FALSE(ask());
 }
 
+TEST_F(Watching, NoneIsLeftInAnElectionThatTheLastGrantOutlives) {
+  leaders_word.leader = kNoReplica;
+  for (int asks = 0; asks < 10; ++asks) EXPECT_FALSE(ask({{.from = kRelay}}));
+}
+
 class ChoosingARelay : public testing::Test, Network {
  protected:
   ChoosingARelay() { EXPECT_TRUE(route.hear({.from = kLeader, .leader = kLeader}, now)); }

@@ -42,22 +42,20 @@ def refusals():
 def test_an_export_outlasts_a_page_that_is_shed():
     cluster = Cluster.up(replicas=1)
     cluster("event", "create", "gala", "--grid", "1x1x2")
-    cluster.sell("gala", 1)
-    cluster("backup", "saved")  # For its checkpoint, after which the order is only on disk.
-    cluster.stop()
-    cluster.start_all()
+    hold = cluster.json("hold", "gala", "--buyer", 1, "--best", 1)["hold"]
+    cluster("buy", "gala", hold, "--reference", "buyer-1", "--payload", "on the disk")
     export = ("event", "export", "gala", "--json", "--timeout")
 
-    def fills_the_queue():
-        timeout = "1s" if refusals() else "100ms"
-        return '"overloaded"' in cluster(*export, timeout, check=False).stdout
+    def fill_the_queue():
+        cluster(*export, "100ms", check=False)
+        return refusals()
 
     with hung_reads(cluster.processes[0, 0]):
-        eventually(fills_the_queue, "an export that is shed until its timeout")
+        eventually(fill_the_queue, "a first refusal")
         before = refusals()
         patient = cluster.spawn("export", *export, f"{2 * PATIENCE_S}s", "--config", cluster.file,
                                 stdout=subprocess.PIPE)
-        # The third refusal sheds a read.
+        # The third refusal sheds a read. Up to five more are for those that filled the queue.
         eventually(lambda: refusals() > before + 9 or patient.poll() is not None, "refusals")
     output = patient.communicate(timeout=PATIENCE_S)[0]
     promise(patient.returncode == 0 and b"buyer-1" in output, (patient.returncode, output))

@@ -25,7 +25,9 @@ class RelayWatch {
     }
     // In an overload its answer may only be queued, and the others are as far behind in turn.
     const int asks = contains(feedback.grant.failing, relay_) ? 0 : kAsks;
-    return feedback.live && passed_over_ >= asks + (feedback.grant.sheds() ? kAsks : 0);
+    // A grant outlives its leader for a moment, in which every relay seems to be cut off.
+    return feedback.live && feedback.leader != kNoReplica &&
+           passed_over_ >= asks + (feedback.grant.sheds() ? kAsks : 0);
   }
   // A new body, or a silence that is news, is asked about after `quick`. Otherwise after `slow`.
   [[nodiscard]] Instant due(Instant sent, Duration quick, Duration slow) const {

@@ -16,7 +16,8 @@ bool Paths::PeriodLeast::add(Duration sample, Instant now) {
 void Paths::Path::discount_drift(Duration trip) {
   if (queue < kStanding / 4) empty_trip = trip - queue;
   empty_trip = std::min(empty_trip, trip);
-  queue = std::min(queue, trip - empty_trip);
+  // Below this the round trip's own noise would hide a real queue.
+  if (queue >= kStanding) queue = std::min(queue, trip - empty_trip);
 }
 
 void Paths::hear(ReplicaId from, bool new_run, const wire::Status& status,

@@ -53,6 +53,11 @@ void Shedding::review(const Load& load, Duration elapsed, wire::Grant& grant) {
   if (quorum_open_ < now) {
     excuse_ = std::max(excuse_, std::min(now - quorum_open_ + load.commit_time, kPatience));
   }
+  // Reviews pause while no quorum is heard. A delay that follows such a silence is a longer path,
+  // which holds up both the calls and this grant.
+  const Duration delay = roster_.paths().link_queue();
+  if (elapsed > kShedAfter && delay > kShedAfter)
+    on_stall(std::min(elapsed + 2 * delay, kPatience));
   excuse_ =
       std::max({excuse_ - elapsed / (drains ? wire::kExcuseFadesOver : 1),
                 load.commit_time - load.queue, standstill(), roster_.paths().recent_silence()});
