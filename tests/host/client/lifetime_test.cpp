@@ -75,7 +75,11 @@ TEST_F(Lifetime, ItsLastOwnerMayBeACallback) {
   std::future<Cause> cause = other->get_future();
   Request patient = brief_purchase();
   patient.timeout = 1h;
-  client->submit(patient, [other](Reply&& reply) { other->set_value_at_thread_exit(reply.cause); });
+  client->submit(patient, [other](Reply&& reply) {
+    // Only as its thread ends, so that the test outlasts the client.
+    thread_local const std::shared_ptr<void> teller(
+        nullptr, [other, cause = reply.cause](void*) { other->set_value(cause); });
+  });
   client->submit(brief_purchase(),
                  [client, gone = dropped.get_future().share()](Reply&&) { gone.wait(); });
   client.reset();
