@@ -23,7 +23,7 @@ The 5 s stay above the 3 s of a failover, and above what honest clocks differ by
 | Whatever has committed | No. A leader whose followers' disks hang stays in touch with them, and would fill the outage with entries |
 | While a request could be ordered, unless an entry has waited 5 s for its commit | **Chosen** |
 
-So hung disks cost a hold up to 6 s. Requests that the leader still orders meanwhile bring time with them, but a purchase among them is judged by its own entry's time.
+So hung disks cost a hold up to 6 s. Requests that the leader still orders meanwhile bring time with them, but a purchase among them is judged by its own entry's time. That [ended holds early, and was replaced](bugs/hung-disks-age-holds.md).
 
 ## What a gap costs
 

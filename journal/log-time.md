@@ -34,6 +34,8 @@ Clocks alone cannot settle it. With three heard, one right and two an hour ahead
 A restarted replica takes its reckoning from its peers. If all that are up have restarted together, clocks that are before the log's time are ruled out. If the rest still differ by over 1 s,
 nothing can tell which is right, so the leader orders nothing and says why. That is the cost.
 
+Ruling clocks out by the log's time, and trusting a lone reckoning, [were later taken away](bugs/one-clock-decides-the-time.md).
+
 **Two wrong guesses.** The nearest to any reckoning let a suspended machine vouch for itself (sale4-1). The latest reckoning mended that, and let a machine whose clocks both leap do the same (late4-1).
 Two suspended machines and one right one look exactly like two right ones and one that has leapt. So reckonings that are over 5 s apart now decide nothing.
 

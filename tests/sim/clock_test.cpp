@@ -61,7 +61,8 @@ class ClockSteps : public Scenario {
         world->now() +
         static_cast<int64_t>(std::get<api::HoldInfo>(result).deadline - read.stamp.time) * 1ms;
     // A gap of up to 5 s counts as time, and a step back can shrink a longer one to that.
-    if (out_ > 5s) earliest_ += error < error_ ? out_ - 5s : out_;
+    const Duration gap = out_ + error - error_;
+    if (out_ > 5s) earliest_ += gap > 5s ? out_ : out_ - std::clamp<Duration>(gap + 1s, 0s, 5s);
     EXPECT_GT((ends - earliest_) / 1ms, -500);
     EXPECT_LT((ends - latest_) / 1ms, 500);
     ahead_ = std::max(ahead, Duration{});
@@ -578,11 +579,49 @@ TEST_P(HoldTime, StandsStillWhileAMajoritysDisksHang) {
   hold();
   for (const ReplicaId id : {c, d, e}) node(id).paces().log.hung = true;
   wait(1s);
-  // The leader logs the time until an entry has waited for 5 s.
-  earliest_ -= 5s;
   stay_out(60s);
   world->heal();
   await_all_ready();
+  expect_its_time_left(0s);
+}
+
+TEST_P(HoldTime, StandsStillInAHangOfAnyLengthWhateverIsAskedMeanwhile) {
+  hold();
+  for (const Duration hang : {5200ms, 7000ms, 10'000ms, 30'000ms}) {
+    for (const int reads : {0, 5, 50}) {
+      SCOPED_TRACE(fmt::format("{} reads in {} ms", reads, hang / 1ms));
+      steer_to(a);
+      wait(2s);
+      expect_its_time_left(0s);
+      for (const ReplicaId id : {c, d, e}) node(id).paces().log.hung = true;
+      // The leader logs the time until an entry has waited for most of a second.
+      earliest_ -= 1s;
+      for (int sent = 0; sent < reads; ++sent)
+        world->scheduler().after(hang * sent / reads, [this] { send(api::ReadAvailability{}); });
+      stay_out(hang);
+      world->heal();
+      await_all_ready();
+      expect_its_time_left(0s);
+    }
+  }
+}
+
+TEST_P(HoldTime, PassesInAShortHang) {
+  hold();
+  load(100);
+  for (const ReplicaId id : {c, d, e}) node(id).paces().log.hung = true;
+  wait(3s);
+  world->heal();
+  wait(2s);
+  expect_its_time_left(0s);
+}
+
+// A known issue, so this asserts the loss. The group cannot tell such clients from idle ones.
+TEST_P(HoldTime, PassesWhileNoClientCanReachAGroupThatCommits) {
+  hold();
+  confine(1, {});
+  wait(20s);
+  world->heal();
   expect_its_time_left(0s);
 }
 

@@ -17,6 +17,14 @@ class WrongClocks : public Scenario {
     result_of(read);
     EXPECT_NEAR(read.stamp.time, true_time(world->now()), 1000);
   }
+  const Attempt& expect_no_answer_from(const World::Places& places) {
+    leader_among(places);
+    const Attempt& read = send(api::ReadAvailability{});
+    wait(1s);
+    EXPECT_FALSE(read.answered());
+    EXPECT_TRUE(reached("clocks cannot be told apart"));
+    return read;
+  }
   // The leader is paused first, so that it finds no newer statuses behind the old ones.
   void expect_no_old_time_after_pauses_of(const World::Places& places) {
     for (const Duration pause : {800ms, 3000ms, 7000ms}) {
@@ -109,6 +117,37 @@ TEST_P(WrongClocks, StopTheSaleIfNobodyCanTellThem) {
   wait(2s);
   EXPECT_TRUE(reached("clocks cannot be told apart"));
   revive({d, e});
+  result_of(read);
+  EXPECT_NEAR(read.stamp.time, true_time(world->now()), 1000);
+}
+
+TEST_P(WrongClocks, ThatTheLogHadFollowedDecideNothingAfterARestart) {
+  start();
+  world->oracle().expect_clocks_off(1h);
+  for (const World::Places& missed : {World::Places{a}, World::Places{a, b}}) {
+    for (const ReplicaId id : world->all()) node(id).set_clock_error(1h);
+    wait(1s);
+    result_of(send(api::ReadAvailability{}));
+    kill(world->all());
+    for (const ReplicaId id : world->all_but(missed)) node(id).set_clock_error(0h);
+    wait(10ms);
+    revive({a, b, c});
+    const Attempt& read = expect_no_answer_from({a, b, c});
+    revive({d, e});
+    result_of(read);
+    EXPECT_NEAR(read.stamp.time, true_time(world->now()), 1000);
+  }
+}
+
+// A known issue, so this asserts the wait. Either pair may be the wrong one.
+TEST_P(WrongClocks, TwoOfFourStopTheSaleAfterAPowerCutUntilOneIsSet) {
+  start();
+  for (const ReplicaId id : world->all()) node(id).reboot();
+  for (const ReplicaId id : {a, b}) node(id).set_clock_error(-2s);
+  wait(10ms);
+  revive({a, b, c, d});
+  const Attempt& read = expect_no_answer_from({a, b, c, d});
+  node(a).set_clock_error(0s);
   result_of(read);
   EXPECT_NEAR(read.stamp.time, true_time(world->now()), 1000);
 }

@@ -150,12 +150,12 @@ TEST(Clocks, TwoThatAreSecondsOffDecideNothingAfterARestartOfAll) {
   const auto time_with = [](UnixMs wrong) {
     peers::Clocks clocks(3, std::nullopt);
     for (const UnixMs time : {kRight, wrong, wrong}) clocks.add(time, std::nullopt);
-    return clocks.after(kRight - 2000);
+    return clocks.time();
   };
   EXPECT_EQ(time_with(kRight + 4500), std::nullopt);
   EXPECT_EQ(time_with(kRight - 4500), std::nullopt);
   EXPECT_EQ(time_with(kRight + 1000), kRight + 1000);
-  EXPECT_EQ(time_with(kRight - 60'000), kRight);
+  EXPECT_EQ(time_with(kRight - 60'000), std::nullopt);
 }
 
 TEST(Clocks, AMachineThatIsWrongByBothOfItsClocksDoesNotVouchForItself) {
@@ -164,20 +164,62 @@ TEST(Clocks, AMachineThatIsWrongByBothOfItsClocksDoesNotVouchForItself) {
     for (const UnixMs own : {kRight, wrong}) {
       peers::Clocks clocks(3, own);
       for (const UnixMs time : {kRight, kRight, wrong}) clocks.add(time, time);
-      EXPECT_EQ(clocks.after(kRight - 60'000), std::nullopt);
+      EXPECT_EQ(clocks.time(), std::nullopt);
       clocks.add(kRight, kRight);
-      EXPECT_EQ(clocks.after(kRight - 60'000), kRight);
+      EXPECT_EQ(clocks.time(), kRight);
     }
   }
+}
+
+TEST(Clocks, AMachineThatWasFrozenForAFewSecondsDoesNotVouchForItself) {
+  constexpr UnixMs kRight = 10'000'000;
+  for (const UnixMs wrong : {kRight - 4000, kRight - 1200, kRight + 3000}) {
+    peers::Clocks clocks(3, wrong);
+    for (const UnixMs time : {kRight, kRight, wrong}) clocks.add(time, time);
+    EXPECT_EQ(clocks.time(), std::nullopt);
+  }
+}
+
+TEST(Clocks, ReckoningsThatHaveDriftedStillPickTheRightOne) {
+  constexpr UnixMs kRight = 10'000'000;
+  peers::Clocks clocks(3, kRight - 2000);
+  clocks.add(kRight + 60'000, kRight - 2000);
+  clocks.add(kRight - 60'000, kRight + 2000);
+  clocks.add(kRight, kRight);
+  EXPECT_EQ(clocks.time(), kRight);
+}
+
+TEST(Clocks, NoLoneReckoningDecides) {
+  static constexpr UnixMs kRight = 10'000'000;
+  static constexpr UnixMs kFrozen = kRight - 14'000;
+  const auto time_with = [](UnixMs reckoned, UnixMs restarted, UnixMs also_restarted) {
+    peers::Clocks clocks(3, std::nullopt);
+    clocks.add(reckoned, reckoned);
+    for (const UnixMs time : {restarted, also_restarted}) clocks.add(time, std::nullopt);
+    return clocks.time();
+  };
+  EXPECT_EQ(time_with(kFrozen, kRight, kRight), std::nullopt);
+  EXPECT_EQ(time_with(kRight, kRight, kFrozen), kRight);
+}
+
+// A known issue, so this asserts the wrong time. They look just like two right machines, beside one
+// that has booted with a wrong clock.
+TEST(Clocks, TwoMachinesThatWereFrozenAlikeMisleadAThirdThatHasRestarted) {
+  constexpr UnixMs kFrozen = 10'000'000;
+  peers::Clocks clocks(3, std::nullopt);
+  clocks.add(kFrozen, kFrozen);
+  clocks.add(kFrozen, kFrozen);
+  clocks.add(kFrozen + 14'000, std::nullopt);
+  EXPECT_EQ(clocks.time(), kFrozen);
 }
 
 TEST_F(Consensus, OneWrongClockDoesNotMoveLogTime) {
   context.now += 2s;
   hear(0, {.clock = 3'601'000});
   hear(1, {.clock = 1'000});
-  EXPECT_EQ(roster.clocks().after(0), std::nullopt);
+  EXPECT_EQ(roster.clocks().time(), std::nullopt);
   hear(2, {.clock = 1'002});
-  EXPECT_EQ(roster.clocks().after(0), 1'002);
+  EXPECT_EQ(roster.clocks().time(), 1'002);
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ class TicketMachine final : public StateMachine {
         watcher_(watcher) {}
 
   void begin_entry(const EntryStart& entry) override {
-    entry_times_[index_ = entry.index] = entry.time;
+    entry_times_[index_ = entry.index] = entry;
     service_.begin_entry(entry);
   }
   void expect(std::span<const Request> requests) override { service_.expect(requests); }
@@ -133,9 +133,10 @@ void Tickets::learn(const Attempt& answered) {
 std::vector<api::Standstill> Tickets::standstills() const {
   std::vector<api::Standstill> found;
   Stamp before;
-  for (const auto& [index, time] : entry_times_) {
+  for (const auto& [index, entry] : entry_times_) {
+    const UnixMs time = entry.time;
     const Stamp now{position_of(index, 0), time};
-    if (time < before.time || time > before.time + kLongestGapMs)
+    if (time < before.time || time > before.time + kLongestGapMs || entry.stepped)
       found.push_back({api::group_scope(group_), before, now});
     before = now;
   }

@@ -11,7 +11,7 @@ namespace tessera::sim {
 
 class Tickets final : public Workload {
  public:
-  using EntryTimes = std::map<Index, UnixMs>;
+  using EntryTimes = std::map<Index, EntryStart>;
 
   static constexpr api::EventId kEvent = api::event_id(1, 0);
   // The first of a row that next() never asks for.
@@ -37,7 +37,8 @@ class Tickets final : public Workload {
   // The same as verify, for several groups.
   static void verify(const History& history, std::vector<api::Standstill> standstills,
                      std::vector<api::Arrival> arrivals);
-  // The gaps and the steps back in this group's log, by its times alone.
+  // The gaps and the steps back in this group's log, by its times. Only for a shorter gap does it
+  // believe the leader, which alone knows how long nothing committed.
   [[nodiscard]] std::vector<api::Standstill> standstills() const;
 
  private:

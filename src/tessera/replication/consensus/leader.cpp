@@ -15,8 +15,6 @@ constexpr int kEagerOffers = 3;
 constexpr int kTripsFromFoothold = 3;
 // In election timeouts. Sales pause for no longer because an heir is farther than the quorum.
 constexpr int kLongestWaitForHeir = 6;
-// A second, less some room for a turn that comes late.
-constexpr UnixMs kTellTimeMs = 900;
 
 }  // namespace
 
@@ -44,10 +42,6 @@ Index Leader::propose(wire::Entry entry) {
 
 void Leader::tell_time() {
   peers::Context& context = parts_.context;
-  // It does not wait for each commit, which may take seconds. But when none comes, nobody is
-  // served, and the log must show that as a gap.
-  if (timed_ && context.now > timed_->second + std::chrono::milliseconds(peers::kMostClockGapMs))
-    return;
   const std::optional<UnixMs> now = time();
   if (!now) return;
   const UnixMs due = std::max(*now, parts_.log.last_time() + kTellTimeMs);
@@ -80,7 +74,9 @@ Index Leader::append(wire::Entry entry) {
   entry.term = parts_.context.term;
   if (entry.membership) entry.membership->since = log.last() + 1;
   entry.rules = std::max(entry.rules, parts_.context.format);
-  if (entry.time > log.last_time() + peers::kMostClockGapMs &&
+  watch_.note(parts_.context.now, parts_.context.commit, log.last());
+  const bool ends_outage = watch_.note_append(entry.time > log.last_time());
+  if ((ends_outage || entry.time > log.last_time() + peers::kMostClockGapMs) &&
       log.last_time() != parts_.context.unmarked_gap_from && !TESSERA_PLANTED("gap_unmarked")) {
     entry.rules |= wire::Entry::kStepped;
   }
@@ -95,9 +91,7 @@ Index Leader::append(wire::Entry entry) {
   return held->index;
 }
 
-std::optional<UnixMs> Leader::time() const {
-  return parts_.roster.clocks().after(parts_.log.last_time());
-}
+std::optional<UnixMs> Leader::time() const { return parts_.roster.clocks().time(); }
 
 bool Leader::under_way() const {
   const peers::Context& context = parts_.context;
@@ -339,6 +333,7 @@ bool Leader::disk_is_stuck() const {
 }
 
 void Leader::time_commits() {
+  watch_.note(parts_.context.now, parts_.context.commit, parts_.log.last());
   // The last commit may have waited for a fault, and a leader whose disk is stuck orders no more.
   const Duration timeout = parts_.context.settings.election_timeout;
   if (!timed_ && commit_time_ > timeout && parts_.roster.lag(parts_.context.id) > timeout &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/replication/consensus/commit_watch.h"
 #include "tessera/replication/consensus/progress.h"
 
 namespace tessera::consensus {
@@ -14,6 +15,8 @@ class Leader {
   [[nodiscard]] bool takes_entries() const { return heir_ == kNoReplica; }
   // Empty while the clocks that are heard are too few, or cannot be told apart.
   [[nodiscard]] std::optional<UnixMs> time() const;
+  // Whether entries have waited so long for a commit that it should order no more.
+  [[nodiscard]] bool stalled() const { return watch_.stalled(parts_.context.now, commit_time_); }
   // How many more bytes of bodies it should order. While the quorum needs a hollow replica, whose
   // log takes them slowly, the rest wait in the pool, where new ones can pass those long given up.
   [[nodiscard]] uint64_t quorum_room() const;
@@ -81,6 +84,7 @@ class Leader {
   // One entry at a time is timed from its proposal to its commit.
   std::optional<std::pair<Index, Instant>> timed_;
   Duration commit_time_{};
+  CommitWatch watch_{parts_.context.now};
 };
 
 }  // namespace tessera::consensus

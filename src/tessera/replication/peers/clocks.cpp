@@ -13,11 +13,13 @@ std::optional<UnixMs> median_of(std::span<const UnixMs> ascending, UnixMs most_a
   return ascending[(ascending.size() - 1) / 2];
 }
 
+UnixMs ms_between(UnixMs one, UnixMs other) { return std::max(one, other) - std::min(one, other); }
+
 }  // namespace
 
 void Clocks::add(UnixMs clock, std::optional<UnixMs> reckoned) {
   clocks_.insert(std::ranges::upper_bound(clocks_, clock), clock);
-  if (reckoned) reckonings_.insert(std::ranges::upper_bound(reckonings_, *reckoned), *reckoned);
+  reckoned ? reckonings_.push_back(*reckoned) : unreckoned_.push_back(clock);
 }
 
 std::span<const UnixMs> Clocks::possible() const {
@@ -27,22 +29,21 @@ std::span<const UnixMs> Clocks::possible() const {
 
 std::optional<UnixMs> Clocks::agreed() const { return median_of(possible(), kAgreeMs); }
 
-std::optional<UnixMs> Clocks::reckoned() const {
-  // A machine that was suspended, or counts badly, is wrong by its clock and its reckoning alike.
-  if (possible().empty() || !median_of(reckonings_, kMostClockGapMs)) return agreed();
-  const auto gap = [to = own_reckoning_.value_or(reckonings_.back())](UnixMs clock) {
-    return std::max(clock, to) - std::min(clock, to);
-  };
-  const UnixMs nearest = std::ranges::min(possible(), {}, gap);
-  return gap(nearest) < kMostClockGapMs ? std::optional(nearest) : agreed();
+UnixMs Clocks::nearest(UnixMs time) const {
+  return std::ranges::min(possible(), {}, [&](UnixMs clock) { return ms_between(clock, time); });
 }
 
-std::optional<UnixMs> Clocks::after(UnixMs log_time) const {
-  if (const std::optional<UnixMs> time = reckoned()) return time;
-  const std::span<const UnixMs> all = possible();
-  const auto first = std::ranges::partition_point(
-      all, [&](UnixMs clock) { return clock + kMostClockGapMs < log_time; });
-  return median_of({first, all.end()}, kAgreeMs);
+std::optional<UnixMs> Clocks::time() const {
+  if (possible().empty() || reckonings_.empty()) return agreed();
+  const UnixMs picked = nearest(own_reckoning_.value_or(std::ranges::max(reckonings_)));
+  const auto agrees = [&](UnixMs clock) { return ms_between(clock, picked) <= kAgreeMs; };
+  // A machine that was frozen, or counts badly, is wrong by its clock and its reckoning alike. So
+  // every reckoning must pick that time, and most of a quorum must speak for it.
+  const bool unopposed = std::ranges::all_of(reckonings_, [&](UnixMs reckoning) {
+    return ms_between(reckoning, picked) < kMostClockGapMs && agrees(nearest(reckoning));
+  });
+  const size_t voices = reckonings_.size() + std::ranges::count_if(unreckoned_, agrees);
+  return unopposed && 2 * voices > quorum_ ? picked : agreed();
 }
 
 std::optional<UnixMs> Clocks::latest() const {

@@ -27,10 +27,9 @@ class Clocks {
 
   // The time, if a quorum's clocks agree on it.
   [[nodiscard]] std::optional<UnixMs> agreed() const;
-  // The clock that has gone on from such a time, if the reckonings agree, or else that.
-  [[nodiscard]] std::optional<UnixMs> reckoned() const;
-  // That, or else the one time which the clocks give that is not before the log's.
-  [[nodiscard]] std::optional<UnixMs> after(UnixMs log_time) const;
+  // The clock that has gone on from such a time, if the reckonings agree, or else that. The log's
+  // time is no evidence, since clocks that were wrong may have set it.
+  [[nodiscard]] std::optional<UnixMs> time() const;
   // The earliest time that a quorum's clocks have not passed.
   [[nodiscard]] std::optional<UnixMs> latest() const;
   // That, if it is far behind the log's time.
@@ -39,11 +38,13 @@ class Clocks {
  private:
   // Those that no quorum is wholly before or after. One of them is right.
   [[nodiscard]] std::span<const UnixMs> possible() const;
+  [[nodiscard]] UnixMs nearest(UnixMs time) const;
 
   size_t quorum_;
   absl::InlinedVector<UnixMs, kMaxReplicas> clocks_;  // Ascending.
   std::optional<UnixMs> own_reckoning_;
-  absl::InlinedVector<UnixMs, kMaxReplicas> reckonings_;  // Ascending.
+  absl::InlinedVector<UnixMs, kMaxReplicas> reckonings_;
+  absl::InlinedVector<UnixMs, kMaxReplicas> unreckoned_;  // The clocks of those that have none.
 };
 
 }  // namespace tessera::peers

@@ -325,7 +325,7 @@ std::optional<UnixMs> Roster::reckoning() const {
 void Roster::reckon_time() {
   const Clocks heard = clocks();
   if (known_time_ && !heard.agreed()) return;
-  if (const std::optional<UnixMs> time = heard.reckoned()) known_time_.emplace(*time, context_.now);
+  if (const std::optional<UnixMs> time = heard.time()) known_time_.emplace(*time, context_.now);
 }
 
 }  // namespace tessera::peers

@@ -90,6 +90,7 @@ void Sequencer::poll(consensus::Leader& leader, size_t clients, const std::funct
   fitness_.poll(leader, !pool_.next_to_order() || room());
   if (issued_.busy && between_entries()) context_.wake_at(next_cut_);
   if (!leader.takes_entries() || (context_.in_doubt && roster_.repliers() == 0)) return;
+  if (leader.stalled()) return TESSERA_MARK("ordering waits for a commit");
   // Time passes for the service only while a request could be ordered too.
   if (context_.awaits_time && !between_entries() && roster_.quorum_alive() && room())
     leader.tell_time();

@@ -1,0 +1,15 @@
+# One clock or one reckoning decided the time of a bare majority
+
+An outside tester (a model) found it in 0.3.0.
+
+**How it showed.** All clocks were an hour fast, and a repair missed one. After a restart of three, a sale opened early (the script `clock-1`). A leader that was frozen for 4 s sold after closing (`clock-3`). So did a frozen machine, once its two peers had restarted (`clock-known-W9`).
+
+**Cause.** With no reckoning, clocks behind the log's time were ruled out, though wrong clocks may have set it. Reckonings counted as agreeing within 5 s, but clocks only within 1 s. And a lone reckoning agreed with itself.
+
+**Fix.** The log's time is no evidence any more. Every reckoning must pick the same clock, within 1 s. Most of a quorum must speak for that clock, each by its reckoning, or by its own clock if it has none. Holding the reckonings themselves to 1 s would stop a group after some hours of ordinary drift.
+
+The cost: a bare majority, or four replicas split two against two, waits for the operator if all have restarted and some clocks are far behind. Before, it waited only for clocks that were ahead or a little behind. A lone survivor no longer outvotes restarted peers.
+
+Two machines that were frozen alike still mislead a third that has restarted. They look exactly like two right machines beside one that booted with a wrong clock. Demanding three reckonings would stop the sale after that ordinary reboot, which `WrongClocks.DecideNothingWhicheverAreDown` forbids.
+
+**Test.** `sim.Seeds/WrongClocks.ThatTheLogHadFollowedDecideNothingAfterARestart`, `protocol.Clocks.AMachineThatWasFrozenForAFewSecondsDoesNotVouchForItself` and `NoLoneReckoningDecides`. `TwoMachinesThatWereFrozenAlikeMisleadAThirdThatHasRestarted` shows what is left.
