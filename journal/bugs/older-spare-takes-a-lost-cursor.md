@@ -13,8 +13,10 @@ This release's `restore` [leaps beforehand](../holds-stand-still.md), and 0.2.0'
 | Refuse to start | No. A spare is started when the cluster has been lost |
 | The leader leaves that one gap unmarked | **Chosen.** It is the entry that 0.2.0 would have logged |
 
-So such a spare ends the backup's old holds, as 0.2.0's manual said when it was restored. A start sees the case in the state itself: the restore is noted, and an event with live holds has not leapt.
+So such a spare ends the backup's old holds, as 0.2.0's manual said when it was restored. A replica sees the case in the state itself: the restore is noted, and an event with live holds has not leapt.
 
-**What it leaves.** Only a start looks. A replica that begins empty, gets that state by a snapshot, and leads before any entry has a later time would still mark the gap.
+**The first fix looked only at a start.** A replica that began empty, got that state by a snapshot, and led before any entry had a later time still marked the gap.
+It must first be admitted by a leader that cannot tell the time, as when two of the four clocks that it hears are wrong. An outside tester (a model) staged that on 0.3.0, with the script `upgrade-3`.
+The host now looks at each state that it loads, by a start or an install, and `Recovery` no longer carries the answer.
 
-**Test.** `scenarios.previous_release.a_spare_that_it_restored_gives_out_no_lost_cursor`.
+**Tests.** `scenarios.previous_release.a_spare_that_it_restored_gives_out_no_lost_cursor`, and `server.FirstGap`.

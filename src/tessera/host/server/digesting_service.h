@@ -37,6 +37,7 @@ class DigestingService final : public Service {
     return service_->freeze(std::move(meta));
   }
   [[nodiscard]] moves::Custody& custody() { return service_->custody(); }
+  [[nodiscard]] bool gap_takes_lost_cursor() const { return service_->gap_takes_lost_cursor(); }
   [[nodiscard]] bool install(const Snapshot& snapshot);
   // As admin::GetDigest.
   void digest_at(Index index, DigestTaken taken);

@@ -196,7 +196,6 @@ Recovered recover(storage::DataDirectory& directory, const Options& options,
   if (blank && loaded.recovery.start().index == Index{}) throw MustRejoin(damage);
   if (blank) loaded.recovery.lose_state(damage);
   loaded.recovery.set_proof(log.proof);
-  if (loaded.service->gap_takes_lost_cursor()) loaded.recovery.leave_first_gap_unmarked();
   if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");
   const Index checkpoint = loaded.recovery.checkpoint().index;
   spdlog::info("recovered from the checkpoint at index {}: {}", number(checkpoint), loaded.timings);

@@ -149,6 +149,7 @@ void ThreadedMachine::install(Snapshot snapshot, std::function<void(bool)> done)
                snapshot = std::move(snapshot), done = std::move(done)]() mutable {
     all_staged.get();
     const bool intact = service_.install(snapshot);
+    if (intact) needs_gap_unmarked_ = service_.gap_takes_lost_cursor();
     home_.post([done = std::move(done), intact] { done(intact); });
     installed.set_value();
   });

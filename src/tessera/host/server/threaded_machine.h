@@ -18,6 +18,7 @@ class ThreadedMachine final : public Machine, public Snapshots {
 
   void submit(std::unique_ptr<Job> job) override;
   void checkpoint(Bytes meta, std::function<void()> durable) override;
+  [[nodiscard]] bool needs_gap_unmarked() const override { return needs_gap_unmarked_; }
 
   void open(uint64_t id, std::function<void(Snapshot)> opened) override;
   void read(uint64_t id, std::string file, uint64_t offset, uint32_t size,
@@ -55,6 +56,7 @@ class ThreadedMachine final : public Machine, public Snapshots {
   Jobs jobs_;  // Owned here, so that even at a stop they are destroyed on the replica's thread.
   DigestingService service_;                                          // Belongs to `apply_`.
   std::map<uint64_t, std::shared_ptr<const state::Export>> exports_;  // Belongs to `files_`.
+  std::atomic<bool> needs_gap_unmarked_ = service_.gap_takes_lost_cursor();
   Worker apply_;
   Worker fetch_;       // Answers that need the disk.
   Worker checkpoint_;  // Makes a frozen state durable.

@@ -47,7 +47,7 @@ struct Context {
   ReplicaId witness = kNoReplica;  // Whose log it is copying, for want of a leader.
   // Another replica has committed a different entry at this index. Whoever notices writes it.
   std::optional<Index> split;
-  std::optional<UnixMs> unmarked_gap_from;  // As in replica::Recovery.
+  std::optional<UnixMs> unmarked_gap_from;  // See Machine::needs_gap_unmarked.
   bool catching_up = false;                 // Written by transfers alone.
   bool hollow = false;       // Its log starts past its state. Written by the applier alone.
   bool awaits_time = false;  // As the service last said. Written by the applier alone.

@@ -35,6 +35,9 @@ class Machine {
   // Saves the state and `meta` atomically, without holding up later jobs. One at a time, and never
   // during an install.
   virtual void checkpoint(Bytes meta, std::function<void()> durable) = 0;
+  // Whether the gap that follows the state of the start, or of the last install, must not be marked
+  // as `stepped`. A state that an earlier release restored may need that.
+  [[nodiscard]] virtual bool needs_gap_unmarked() const { return false; }
 };
 
 // Snapshot files, going out and coming in. Completions run as they do for Machine.

@@ -79,6 +79,12 @@ Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Po
       checkpointed_(checkpoint.index),
       trimmed_for_(std::min(log.base(), checkpoint.index)),
       checkpoint_began_(context.now) {
+  on_state_loaded();
+}
+
+void Applier::on_state_loaded() {
+  context_.unmarked_gap_from =
+      machine_.needs_gap_unmarked() ? std::optional(dispatched_.time) : std::nullopt;
   notice_hollow();
 }
 
@@ -232,7 +238,7 @@ bool Applier::install(Snapshot snapshot, CheckpointMeta meta, std::function<void
                          dispatched_ = meta;
                          applied_ = meta.index;
                          on_checkpoint(meta.index);
-                         notice_hollow();
+                         on_state_loaded();
                        }
                        done(whole);
                      });

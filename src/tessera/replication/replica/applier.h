@@ -39,6 +39,7 @@ class Applier {
   class Batch;
 
   void notice_hollow();
+  void on_state_loaded();
   void dispatch();
   void on_applied(std::vector<replies::AppliedEntry> entries);
   [[nodiscard]] bool peer_needs_checkpoint() const;

@@ -30,9 +30,6 @@ class Recovery {
   [[nodiscard]] const wire::VoteRecord& vote() const { return vote_; }
   void set_proof(Proof proof) { proof_ = proof; }
   [[nodiscard]] Proof proof() const { return proof_; }
-  // For a state that 0.2.0 restored: the time since the checkpoint counts, as it did there.
-  void leave_first_gap_unmarked() { unmarked_gap_from_ = checkpoint_.time; }
-  [[nodiscard]] std::optional<UnixMs> unmarked_gap_from() const { return unmarked_gap_from_; }
   [[nodiscard]] Index solid() const { return solid_; }
   // False if the checkpoint got ahead of the log, which must then start again from it.
   [[nodiscard]] bool log_follows_checkpoint() const { return follows_; }
@@ -51,7 +48,6 @@ class Recovery {
   wire::VoteRecord vote_;
   Proof proof_ = Proof::kNone;
   Index solid_{};
-  std::optional<UnixMs> unmarked_gap_from_;
   std::deque<Bytes> entries_;
   std::deque<Bytes> covered_;
   Index last_covered_{};

@@ -92,7 +92,6 @@ struct Replica::Parts {
     if (!recovery.damage().empty()) self_check.on_state_lost(recovery.damage());
     context.run = identity.run;
     context.pledged = identity.pledged;
-    context.unmarked_gap_from = recovery.unmarked_gap_from();
     roster.poll();
   }
 
