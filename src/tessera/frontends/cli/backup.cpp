@@ -108,9 +108,10 @@ void add_restore(CLI::App& app) {
     }
     if (command.count("--log-format") > 0) require_format(contents, init.founding.format);
     cluster::PortLeases ports(config::cluster_file_in(init.folder));
-    const backup::Restored restored =
-        backup::restore(flags->backup, contents, init.folder, init.groups(ports),
-                        init.founding.applied_to({}), flags->accept_loss);
+    const backup::Restored restored = backup::restore(
+        flags->backup, contents, init.folder, init.groups(ports),
+        init.founding.applied_to(init.group_lists.empty() ? kLocalSettings : Settings{}),
+        flags->accept_loss);
     for (const GroupId group : restored.lost) {
       fmt::print(stderr,
                  "Warning: the backup lacks group {}, which is now retired. An event that it had "

@@ -17,9 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A replica lays out its log and warms its memory at start, and here they all share one machine.
-constexpr Settings kLocalSettings{.warm_bytes = 0, .priority = 0, .log_bytes = 64 * kMiB};
-
 struct UpFlags {
   std::string folder = kDefaultFolder;
   FoundingFlags founding;

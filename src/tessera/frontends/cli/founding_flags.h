@@ -8,6 +8,9 @@
 
 namespace tessera::cli {
 
+// A replica lays out its log and warms its memory at start, and a local cluster's share a machine.
+constexpr Settings kLocalSettings{.warm_bytes = 0, .priority = 0, .log_bytes = 64 * kMiB};
+
 // The flags that describe a new cluster on this machine.
 struct FoundingFlags {
   size_t groups = 1;

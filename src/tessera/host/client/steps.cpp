@@ -64,6 +64,8 @@ class Amending : public Sequence<Amending> {
   }
 
   void on_noted(Reply&& reply) {
+    // The catalogue's position has no place among the event's.
+    if (reply.cause == Cause::kAnswered) reply.stamp = amended_.stamp;
     finish(std::move(reply.outcome == Outcome::kDone && !amendment_.name ? amended_ : reply));
   }
 
