@@ -14,7 +14,7 @@ An outside tester (a model) found it in 0.3.0.
 | Flag every entry of a stall | No. Each adds a change to every feed with live holds, and a slow sync would count as an outage |
 | Tell the time only after each commit | No. Requests would still fill the gap |
 
-The cost is that requests wait in the pool during a stall, and not in the log. The entries of its first 1 to 2 s still count, since the leader cannot know yet.
+The cost is that requests wait in the pool during a stall, and not in the log. The entries of its first 1 to 2 s still count, since the leader cannot know yet. When syncs begin to take 2 s, the first two commits come 6 s apart. Those are now outages, so `PassesInAGroupWhoseCommitsTakeSeconds` measures them and allows just that time.
 
 A group that commits while no client can reach it still ages its holds. It sees the same as when its clients are idle, and then holds must end, or abandoned seats would never come back. Clients owe it no sign of life: the command line exits after a hold.
 

@@ -6,7 +6,7 @@ An outside tester (a model) found it in 0.3.0.
 
 **Cause.** With no reckoning, clocks behind the log's time were ruled out, though wrong clocks may have set it. Reckonings counted as agreeing within 5 s, but clocks only within 1 s. And a lone reckoning agreed with itself.
 
-**Fix.** The log's time is no evidence any more. Every reckoning must pick the same clock, within 1 s. Most of a quorum must speak for that clock, each by its reckoning, or by its own clock if it has none. Holding the reckonings themselves to 1 s would stop a group after some hours of ordinary drift.
+**Fix.** The log's time is no evidence any more. Every reckoning must pick the same clock, within 1 s. Most of a quorum must speak for that clock, each by its reckoning, or by its own clock if it has none. Holding the reckonings themselves to 1 s would stop a group after some hours of ordinary drift. The new test also showed a leader that knew the time by reckonings, but heard a wrong clock and so left the log an hour ahead. It now steps back.
 
 The cost: a bare majority, or four replicas split two against two, waits for the operator if all have restarted and some clocks are far behind. Before, it waited only for clocks that were ahead or a little behind. A lone survivor no longer outvotes restarted peers.
 

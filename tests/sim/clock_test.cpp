@@ -569,7 +569,17 @@ TEST_P(HoldTime, PassesInAGroupWhoseCommitsTakeSeconds) {
   hold();
   for (const ReplicaId id : world->all())
     node(id).paces().least_sync = node(id).paces().most_sync = 2s;
-  wait(60s);
+  // The first commits need several syncs each. Over 5 s without one is an outage.
+  const Instant end = world->now() + 60s;
+  Duration out{};
+  while (world->now() < end) {
+    const Index commit = report(a).commit;
+    const Duration took = until(
+        "a commit", [&] { return report(a).commit > commit; }, 7s);
+    if (took > 5s) out += took;
+  }
+  EXPECT_LT(out, 13s);
+  latest_ += out;
   world->heal();
   wait(10s);
   expect_its_time_left(0s);

@@ -51,8 +51,10 @@ std::optional<UnixMs> Clocks::latest() const {
 }
 
 std::optional<UnixMs> Clocks::set_back_from(UnixMs log_time) const {
-  const std::optional<UnixMs> clock = latest();
-  return clock && *clock + kMostClockGapMs < log_time ? clock : std::nullopt;
+  for (const std::optional<UnixMs> clock : {latest(), time()}) {
+    if (clock && *clock + kMostClockGapMs < log_time) return clock;
+  }
+  return std::nullopt;
 }
 
 }  // namespace tessera::peers

@@ -32,7 +32,7 @@ class Clocks {
   [[nodiscard]] std::optional<UnixMs> time() const;
   // The earliest time that a quorum's clocks have not passed.
   [[nodiscard]] std::optional<UnixMs> latest() const;
-  // That, if it is far behind the log's time.
+  // That or else time(), if it is far behind the log's time.
   [[nodiscard]] std::optional<UnixMs> set_back_from(UnixMs log_time) const;
 
  private:
