@@ -2,7 +2,9 @@
 #include "replication/protocol/bench_top.h"
 #include "tessera/host/server/threaded_machine.h"
 #include "tessera/replication/replica/applier.h"
+#include "tessera/tickets/inventory/tables.h"
 #include "tessera/tickets/state/memory_backend.h"
+#include "tessera/tickets/state/store.h"
 #include "tickets/service/requests.h"
 #include "tickets/state/helpers.h"
 
@@ -22,8 +24,20 @@ class FirstGap : public BenchTop {
     return {Index{1}, Term{1}, kBackedUpAt, founding_membership(5)};
   }
 
-  // It has an event with a live hold. 0.2.0's restore leapt no event, and nor does one that is
-  // noted before the event exists.
+  // 0.2.0 changed only the group's record, and leapt no event.
+  static void note_restore_alone(const Disk& disk) {
+    const Disk blank = std::make_shared<state::MemoryBackend>();
+    const auto service = service_on(blank);
+    service->begin_entry({.index = Index{1}, .time = kBackedUpAt, .format = 3});
+    service->note_restore(kStartedAt, 0);
+    service->freeze(encode_meta(backup()))();
+    const state::Key key = state::Key::global(inventory::kGroupTable);
+    state::Store store(disk);
+    store.put(key, state::Store(blank).view()->get(key).value_or(Bytes()));
+    store.freeze(encode_meta(backup()), [](state::Batch& /*batch*/) {})();
+  }
+
+  // It has an event with a live hold.
   static Disk restored(bool by_0_2_0) {
     constexpr api::EventId kGala = api::event_id(1, 0);
     const service::Call create(kGala, {{1, 1}, 1},
@@ -34,11 +48,11 @@ class FirstGap : public BenchTop {
     state::LastAnswer created;
     state::LastAnswer held;
     service->begin_entry({.index = Index{1}, .time = kBackedUpAt, .format = 3});
-    if (by_0_2_0) service->note_restore(kStartedAt, 0);
     service->write(create.request(), {position_of(Index{1}, 0), kBackedUpAt}, created);
     service->write(hold.request(), {position_of(Index{1}, 1), kBackedUpAt}, held);
     if (!by_0_2_0) service->note_restore(kStartedAt, kGala);
     service->freeze(encode_meta(backup()))();
+    if (by_0_2_0) note_restore_alone(disk);
     return disk;
   }
 
