@@ -6,7 +6,7 @@ An outside tester (a model) found it in 0.3.0. Its script was `clock-4`.
 
 **Cause.** Nobody has a reckoning after a power cut, and either pair of clocks may be the wrong one. The leader said so only in its log.
 
-**Fix.** The wait **stays**. But the leader now reports it, so `status` names the cause and exits with 3, and the leader's `/readyz` gives 503.
+**Fix.** **None yet**, for the wait or for the report.
 
 | Option | Verdict |
 |---|---|
@@ -14,4 +14,4 @@ An outside tester (a model) found it in 0.3.0. Its script was `clock-4`.
 | Take the middle | No. It is sure to be within 1 s only if the pairs are under 2 s apart |
 | Log both times, and put off only requests whose answers differ between them | Sound, but not built. It needs a new field in entries, and a way to put off a logged write |
 
-**Test.** `sim.Seeds/WrongClocks.TwoOfFourStopTheSaleAfterAPowerCutUntilOneIsSet` asserts the wait and the report.
+**Test.** `sim.Seeds/WrongClocks.TwoOfFourStopTheSaleAfterAPowerCutUntilOneIsSet` asserts the wait.
