@@ -9,3 +9,5 @@ An outside tester (a model) found it. Its scripts are `guards-6` and `hosts-6`.
 **Fix.** A founder's identity records the size, in a last byte that earlier releases skip. A start compares the file with that, with the checkpoint, and with any members in the log. An empty directory records no size, since its file may be the wrong one. It asks its peers first, and waits up to 300 ms for them.
 
 **Test.** `scenarios.wrong_directory.a_cluster_file_with_another_group_size_is_refused`.
+
+**Still open.** If no peer answers in that time, the empty replica starts, and names no cause when they return. `scenarios.blind_guards.an_empty_directory_learns_of_a_wrong_group_size_from_peers_that_start_later` is expected to fail.

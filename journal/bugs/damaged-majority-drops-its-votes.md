@@ -12,3 +12,4 @@ The cost is up to 2.5 s more before a rejoin in a group of five, and 5 s before 
 **Still open.** A state that RocksDB cannot open does not say where the log begins, so that replica rejoins at once. If every replica is damaged, none has a snapshot to give.
 
 **Test.** `scenarios.readiness.a_majority_that_meets_damage_in_an_erasure_recovers` and `..._at_its_start_recovers`.
+Two are expected to fail: `scenarios.needed_votes.a_state_that_cannot_be_opened_keeps_a_needed_vote` and `scenarios.needed_votes.a_group_recovers_if_each_replica_has_another_payload_damaged`.

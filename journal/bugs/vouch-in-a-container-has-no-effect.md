@@ -10,3 +10,4 @@ An outside tester (a model) found it. Its script is `container-restart-loses-pro
 A container with a second process is not noticed. One that shares all of the host's `/dev/shm`, but none of its processes, is refused until it mounts the folder too.
 
 **Test.** `scenarios.containers.vouch_refuses_a_memory_that_ends_with_it_and_names_the_remedy`. Containers are imitated with mounts.
+`scenarios.blind_guards.vouch_refuses_a_memory_that_ends_with_its_containers_shell` has the second process (script `copies-6`), and is expected to fail.

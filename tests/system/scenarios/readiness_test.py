@@ -103,4 +103,5 @@ def test_a_waiting_founder_joins_a_majority_that_has_begun():
     sell(cluster)
 
 
-scenario.main()
+if __name__ == "__main__":
+    scenario.main()

@@ -198,4 +198,5 @@ def test_a_copy_leaves_the_mark_to_its_original():
     rehearse()
 
 
-scenario.main()
+if __name__ == "__main__":
+    scenario.main()

@@ -1,0 +1,56 @@
+"""Mistakes that `vouch` or a start should refuse, in the cases where its guard cannot see them."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import scenario
+from data_files import replace_folder, sell, selling, vouch
+from rig import PROGRAM, Web, port_of
+from scenario import PATIENCE_S, eventually, known_issue, promise, within
+from wrong_directory_test import file_with_size
+
+
+@known_issue
+def test_vouch_refuses_a_second_copy_that_broke_off_before_the_log():
+    cluster = selling()
+    data = cluster.data(0, 0)
+    cluster.stop((0, 0))
+    shutil.copytree(data, "copy")
+    cluster.start_all()
+    cluster.stop((0, 2))  # So the sale needs replica 0.
+    sell(cluster, 1)
+    cluster.stop()
+    for file in filter(Path.is_file, data.iterdir()):
+        shutil.copy(file, "copy")
+    replace_folder(data, "copy")
+    shutil.rmtree(cluster.marks(0, 0))
+    promise(vouch(cluster, 0).returncode != 0, "vouch took a copy that lacks a sale")
+
+
+@known_issue
+def test_vouch_refuses_a_memory_that_ends_with_its_containers_shell():
+    cluster = selling()
+    cluster.stop()
+    # The last command keeps the shell from becoming the program.
+    entrypoint = 'mount -t tmpfs shm /dev/shm && "$@"; echo "exit $?"'
+    done = subprocess.run(["unshare", "--mount", "--pid", "--fork", "--mount-proc", "sh", "-c",
+                           entrypoint, "sh", PROGRAM, "vouch", "-c", cluster.file, "-g", "0",
+                           "-r", "0", "--yes"],
+                          capture_output=True, text=True, check=True, timeout=PATIENCE_S)
+    promise(not done.stdout.endswith("exit 0\n"), "it reported a vouch that is already gone")
+
+
+@known_issue
+def test_an_empty_directory_learns_of_a_wrong_group_size_from_peers_that_start_later():
+    cluster = selling()
+    cluster.stop()
+    shutil.rmtree(cluster.data(0, 0))
+    process = cluster.start(0, 0, file=file_with_size(cluster, 5)).may_exit()
+    eventually(lambda: process.poll() or Web(port_of(0, 0) + 2)("GET", "/readyz")[0], "its start")
+    cluster.start_all(wait=False)
+    sell(cluster, 1)
+    promise(within(2, lambda: "founded with 3" in cluster.log(0, 0)), "it names no wrong size")
+
+
+scenario.main()
