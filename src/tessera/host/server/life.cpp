@@ -231,7 +231,11 @@ void Life::note(std::string_view event) { spdlog::info("{}", event); }
 
 void Life::proof_changed(Proof proof) {
   host_.directory.set_proof(proof);
-  if (proof == Proof::kNewest) machine_.in_background([this] { host_.directory.forget_lack(); });
+  if (proof != Proof::kNewest) return;
+  machine_.in_background([this] {
+    host_.directory.forget_lack();
+    host_.directory.forget_move();
+  });
 }
 
 // It takes no part for now, so it may wait for the disk.

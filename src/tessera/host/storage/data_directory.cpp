@@ -8,6 +8,7 @@
 #include "tessera/host/storage/files.h"
 #include "tessera/host/storage/log_parts.h"
 #include "tessera/host/storage/log_survey.h"
+#include "tessera/host/storage/vacate.h"
 
 namespace tessera::storage {
 namespace {
@@ -113,6 +114,7 @@ DataDirectory::DataDirectory(Disk& disk, DirectoryOptions options)
   lock_ = take_lock(disk_, options_.folder);
   check_fit(disk_, options_);
   mark_lock_ = lock_mark(disk_, options_);
+  refuse_if_vacated(disk_, options_);
   if (has_log(disk_, options_.folder) && read_identity(disk_, options_.folder)) {
     free_surplus_files(disk_, options_.folder / kSegments,
                        {options_.log_bytes, disk_.block_bytes()});
@@ -162,12 +164,6 @@ std::string DataDirectory::take_over_mark() {
   if (!mark) {
     return fmt::format("the mark {} is damaged or belongs to another incarnation", file.string());
   }
-  if (mark->is_vacated()) {
-    throw Refusal(fmt::format(
-        "this replica has left this machine, by `tessera vacate`, so {} is left as it is. To bring "
-        "it back, delete {} and it will rejoin, or vouch for it if the group has no majority",
-        options_.folder.string(), file.string()));
-  }
   if (unused && mark->end().frame > 0)
     return "the data directory is a copy from before its first start";
   if (mark->is_copy()) {
@@ -180,6 +176,7 @@ std::string DataDirectory::take_over_mark() {
       return lack;
     }
     make_folders(disk_, options_.marks_folder);
+    if (has_move_record(disk_, options_, identity_.incarnation)) record_move();
     mark->write_anew(disk_, home);
     lock_new_mark();
     disk_.remove(file);
@@ -227,7 +224,8 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
   return {.parts = std::make_shared<LogParts>(
               LogParts{{layout, found}, std::move(writer), std::move(*mark), start, start}),
           .torn_tail = !found.torn.empty(),
-          .proof = proof};
+          .proof = proof,
+          .ran_elsewhere = found.ran_elsewhere};
 }
 
 void DataDirectory::pledge(uint8_t format) {
@@ -248,6 +246,10 @@ void DataDirectory::record_lack(std::string_view reason) {
 }
 
 void DataDirectory::forget_lack() { disk_.remove(options_.folder / kLack); }
+
+void DataDirectory::record_move() { write_move_record(disk_, options_, identity_.incarnation); }
+
+void DataDirectory::forget_move() { remove_move_record(disk_, options_, identity_.incarnation); }
 
 void DataDirectory::rejoin(std::string reason) {
   lock_->check();

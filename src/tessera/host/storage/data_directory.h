@@ -26,6 +26,7 @@ struct OpenedLog {
   std::string problem;              // Why not.
   bool torn_tail = false;           // A write that was never reported was found cut short.
   Proof proof = Proof::kNone;
+  bool ran_elsewhere = false;  // As in FoundLog.
 };
 
 // For a container whose only volume is its data directory.
@@ -143,6 +144,11 @@ class DataDirectory {
   void record_lack(std::string_view reason);
   // It has caught up since. Any thread may call it.
   void forget_lack();
+
+  // These files have run on another machine, so a vouch must take them for a copy.
+  void record_move();
+  // It has caught up since. Any thread may call it.
+  void forget_move();
 
   // Streams the records, oldest first, makes them durable, and lays out missing segments. If there
   // is a problem, forget the records and rejoin. No earlier log may still be open.

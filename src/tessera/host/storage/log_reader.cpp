@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "tessera/base/codec.h"
 #include "tessera/host/storage/end_block.h"
@@ -126,6 +127,8 @@ class LogReader {
       log_.problem = fmt::format("a record makes no sense in write {} of the log ({}, byte {})",
                                  header.number, segment.file, segment.used_bytes);
     }
+    const bool new_start = std::exchange(salt_, header.salt) != header.salt;
+    log_.ran_elsewhere |= new_start && header.number > mark_.frame;
     last_trim_ = std::max(last_trim_, header.first_segment);
     log_.end.frame = header.number;
     log_.end.checksum = frame->checksum;
@@ -176,6 +179,7 @@ class LogReader {
   AlignedBuffer buffer_;
   FoundLog log_;
   SegmentNumber last_trim_ = 0;
+  std::optional<uint64_t> salt_;  // Of the frame before.
 };
 
 }  // namespace

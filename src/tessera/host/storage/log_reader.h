@@ -34,6 +34,9 @@ struct FoundLog {
   std::vector<std::string> spare_files;
   std::optional<Vote> vote;
   LogEnd end;
+  // A start of which the mark knows nothing has written to the log. That was on another machine,
+  // unless it was killed in its very first write.
+  bool ran_elsewhere = false;
 
   [[nodiscard]] bool has_end_block() const {
     return !segments.empty() && segments.back().has_end_block;

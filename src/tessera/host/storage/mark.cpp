@@ -108,11 +108,11 @@ LogEnd Mark::end() const {
 
 size_t Mark::room() const { return round_up(kSlotBytes, block_bytes_) - kSlotBytes; }
 
-Mark::Origin Mark::origin() const {
-  const Birth birth = file_->birth();
+Mark::Origin Mark::origin_of(File& file, size_t block_bytes) {
+  const Birth birth = file.birth();
   uint8_t version = 0;
   const auto contents =
-      read_wrapped(*file_, offset_of_birth(block_bytes_), Magic::kMark, block_bytes_, &version);
+      read_wrapped(file, offset_of_birth(block_bytes), Magic::kMark, block_bytes, &version);
   const auto recorded = contents ? decode<Birth>(*contents) : std::nullopt;
   if (birth != Birth{} && (!recorded || !same_file(*recorded, birth))) return Origin::kCopy;
   return version == kVacatedVersion ? Origin::kVacated : Origin::kOriginal;
@@ -123,6 +123,10 @@ void Mark::vacate(Disk& disk, const Path& file) {
   write_wrapped(*out, offset_of_birth(disk.block_bytes()), Magic::kMark, encode(out->birth()),
                 disk.block_bytes(), kVacatedVersion);
   out->sync();
+}
+
+bool Mark::was_vacated(Disk& disk, const Path& file) {
+  return disk.exists(file) && origin_of(*disk.open(file), disk.block_bytes()) == Origin::kVacated;
 }
 
 void Mark::move_to(const LogEnd& synced, ByteView next) {

@@ -24,6 +24,8 @@ class Mark {
 
   // Records that the replica has left this machine. It lasts until a reset.
   static void vacate(Disk& disk, const Path& file);
+  // Whether the file exists and says so, whichever life it is of.
+  static bool was_vacated(Disk& disk, const Path& file);
 
   // Includes the carried frame.
   [[nodiscard]] LogEnd end() const;
@@ -58,7 +60,8 @@ class Mark {
   static void write(Disk& disk, const Path& file, const Slot& slot, ByteView carried);
   static void write_slot(File& file, size_t block_bytes, const Slot& slot, ByteView carried);
   void read_carried();
-  [[nodiscard]] Origin origin() const;
+  static Origin origin_of(File& file, size_t block_bytes);
+  [[nodiscard]] Origin origin() const { return origin_of(*file_, block_bytes_); }
   [[nodiscard]] Checksum slot_digest() const;
   [[nodiscard]] Checksum whole_digest() const;
 

@@ -10,8 +10,20 @@ namespace tessera::storage {
 // is in use, or another replica's.
 std::vector<Path> vacate(Disk& disk, const DirectoryOptions& options);
 
+// Throws Refusal if the mark is vacated, whatever the data directory holds.
+void refuse_if_vacated(Disk& disk, const DirectoryOptions& options);
+
+// The move record is an empty file beside the mark. It says that this incarnation came from another
+// machine and has not caught up since, so its peers may not know. Unlike a proof, it outlasts a
+// reboot.
+bool has_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation);
+void write_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation);
+void remove_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation);
+
 // What a vouch for that life amounts to: Proof::kMoved if it may have come from a machine on which
-// it can still start, and otherwise Proof::kVouched. Call it before the mark is reset.
-Proof proof_of_vouch(Disk& disk, const DirectoryOptions& options, const Identity& identity);
+// it can still start, and otherwise Proof::kVouched. Its log is in `segments`, and ends at `end`.
+// Call it before the mark is reset.
+Proof proof_of_vouch(Disk& disk, const DirectoryOptions& options, const Identity& identity,
+                     const Path& segments, const LogEnd& end);
 
 }  // namespace tessera::storage

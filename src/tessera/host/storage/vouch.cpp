@@ -247,7 +247,13 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
   if (identity->stage == Stage::kClearing) finish_clearing(disk, folder, identity->incarnation);
   Life life = voting_life(disk, folder, *identity, readers);
   check(disk, options, readers, life, short_log);
-  const Proof proof = proof_of_vouch(disk, options, life.identity);
+  const Proof proof =
+      proof_of_vouch(disk, options, life.identity, life.folder / kSegments, life.found.end);
+  if (proof == Proof::kMoved) {
+    write_move_record(disk, options, life.identity.incarnation);
+  } else {
+    remove_move_record(disk, options, life.identity.incarnation);
+  }
   const bool was_aside = life.folder != folder;
   if (was_aside) bring_back(disk, options, *identity, life.folder);
   make_folders(disk, options.marks_folder);
