@@ -312,12 +312,12 @@ TEST_F(Damage, AFileThatIsDeletedFailsTheNextCommit) {
 TEST_F(Damage, AnInstallReadsAllOfALargeStateUnlessItsSourceHas) {
   const auto source = open_rocks_backend(temp_ / "good");
   const auto target = open_rocks_backend(temp_ / "target", kLarge);
-  for (const bool trusted : {false, true, false}) {
+  // The last is trusted by an earlier round of its transfer.
+  for (const std::vector<bool>& words : {std::vector<bool>{}, {true}, {}, {true, false}}) {
     const Snapshot snapshot = stage_copy(*source, *target);
     target->stage(snapshot.files.front().name, 100, bytes_of("damage"));
-    target->trust_staged(true);  // As an earlier round of the transfer may have.
-    target->trust_staged(trusted);
-    EXPECT_EQ(target->install(snapshot), trusted);
+    for (const bool word : words) target->trust_staged(word);
+    EXPECT_EQ(target->install(snapshot), !words.empty() && words.back());
   }
   EXPECT_THROW(target->verify(), Damaged);
 }

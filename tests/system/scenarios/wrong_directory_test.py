@@ -49,6 +49,24 @@ def test_deploying_a_restore_again_changes_nothing():
     deploy_twice(restore("restored"))
 
 
+def test_nor_does_it_after_replicas_have_rejoined():
+    old = selling()
+    old("backup", "backup")
+    old.stop()
+    cluster = restore("restored")
+    shutil.copytree(cluster.folder, "originals")
+    cluster.start_all()
+    for replica in range(2):
+        cluster.stop((0, replica))
+        shutil.rmtree(cluster.data(0, replica))
+        cluster.start_all()
+    sell(cluster, 1)
+    cluster.stop()
+    system("cp", "-r", "originals/.", cluster.folder)
+    cluster.start_all(wait=False)
+    promise(has_order(cluster, 1), "the sale is gone")
+
+
 def test_a_restore_over_an_old_directory_is_refused():
     old = selling()
     old("backup", "backup")

@@ -43,7 +43,7 @@ std::set<uint64_t> generations_in(const fs::path& directory) {
 class RocksBackend final : public Backend {
  public:
   RocksBackend(const fs::path& directory, const RocksOptions& options)
-      : directory_(fs::absolute(directory)) {
+      : of_a_replica_(options.of_a_replica), directory_(fs::absolute(directory)) {
     if (fs::create_directories(directory_)) sync_path(directory_ / "..");
     keep_private(directory_);
     tuning_ = std::make_shared<Tuning>(directory_, options);
@@ -211,7 +211,8 @@ class RocksBackend final : public Backend {
   void promote_staged() {
     keep_private(staged());
     sync_path(staged());
-    fs::rename(staged(), path_of(++generation_));
+    if (++generation_ == kRestoredGeneration && of_a_replica_) ++generation_;
+    fs::rename(staged(), path_of(generation_));
     sync_path(directory_);
     if (database_) database_->remove_when_closed();
     database_ = std::make_shared<Database>(path_of(generation_), tuning_);
@@ -228,6 +229,7 @@ class RocksBackend final : public Backend {
     failure_ = database_->failure();
   }
 
+  const bool of_a_replica_;
   const fs::path directory_;
   std::shared_ptr<const Tuning> tuning_;
 

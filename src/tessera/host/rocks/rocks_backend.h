@@ -20,6 +20,8 @@ struct RocksOptions {
   bool direct_writes = true;
   // For power-cut tests: file contents stay in the process until synced, so kill -9 loses them.
   bool hold_unsynced_writes = false;
+  // An install then never lands where a restore puts its state.
+  bool of_a_replica = false;
 };
 
 // These three open nothing, and may throw DiskError. A directory has more than one state only while

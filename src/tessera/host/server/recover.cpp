@@ -187,7 +187,8 @@ Recovered recover(storage::DataDirectory& directory, const Options& options,
     return log.problem;
   };
   state::move_from_where_a_restore_puts_it(directory.state_folder());
-  state::RocksOptions rocks{.hold_unsynced_writes = options.hold_unsynced_writes};
+  state::RocksOptions rocks{.hold_unsynced_writes = options.hold_unsynced_writes,
+                            .of_a_replica = true};
   const bool blank = !damage.empty();
   if (blank) {  // Its files are known to be bad, and a snapshot is checked whole.
     rocks.verified_first_bytes = 0;
