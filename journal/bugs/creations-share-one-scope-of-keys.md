@@ -6,7 +6,8 @@ An outside tester (a model) found it, with the script `gateway-5`.
 
 **Cause.** The catalogue stores every creation's answer in one scope.
 
-**Fix.** If the key has other content there, the client reserves under a hash of the key and the name. If that conflicts with a live event, the first refusal stands, since the key may have made that very event.
-Always hashing was rejected: a retry would no longer find what 0.3.0 stored, nor 0.3.0 what this release stores. A later use of a key costs a few more calls to group 0.
+**It is open.** Commit ab5617ff tried a fix: after `id_reused`, the client reserved again under a hash of the key and the name. Another outside tester (a model) then showed two wrong answers.
+A gateway of 0.3.0 called such a creation "not done", since it never tries the hash. And once the name was free, the same key with another file made a second event. Both are worse than a refusal, so that was undone.
+Always hashing was rejected: a retry would no longer find what 0.3.0 stored, nor 0.3.0 what this release stores. Left to try: let the catalogue itself scope keys by name, from a switch on.
 
-**Test.** `scenarios.creations.each_event_may_be_created_under_the_same_key`, and the simulator's `--seasons`.
+**Test.** `scenarios.creations.each_event_may_be_created_under_the_same_key`, which is expected to fail.

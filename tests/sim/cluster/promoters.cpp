@@ -102,12 +102,11 @@ void Promoter::find(const std::function<void(const api::EventEntry*)>& then) {
        [then](const client::Reply& reply) { then(reply.get<api::EventEntry>()); });
 }
 
-// Every promoter uses the same keys.
 size_t Promoter::plan_creation() {
   client::NewEvent event{
       .name = name_,
       .manifest = api::grid_manifest(1, 1, random_.one_of<uint32_t>({20, 20, 21})),
-      .id = client::id_from_key(std::to_string(creations_.size()))};
+      .id = client::id_from_key(name_ + "/" + std::to_string(creations_.size()))};
   if (!winding_up_) event.group = random_.below(cluster_.size());
   creations_.push_back({client::pack_event(std::move(event))});
   creations_.back().event.reserve.group_count = cluster_.size();

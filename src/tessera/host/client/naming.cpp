@@ -1,7 +1,6 @@
-// What a creation does about the other events that have had its name or its key.
+// What a creation does about the other events that have had its name.
 #include <fmt/format.h>
 
-#include "tessera/base/codec.h"
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/client/steps.h"
 
@@ -57,24 +56,11 @@ class Naming : public Sequence<Naming> {
     create(client_, event_, calling(&Naming::on_answer));
   }
 
-  // A key is unique only within its event, but the catalogue stores every creation's. The first
-  // creation has the key itself there, and each later one the key together with its name.
   void on_answer(Reply&& reply) {
     if (reply.is(api::Status::kInvalid) && file_lacks_group())
       reply.detail = fmt::format("this client's cluster file has no group {}",
                                  event_.reserve.group.value_or(0));
-    if (!event_.id || !reply.is(api::Status::kIdReused)) return finish(std::move(reply));
-    reused_ = std::move(reply);
-    PackedEvent later = event_;
-    later.id = id_from_key(text_of(encode(*event_.id, event_.reserve.name)));
-    create(client_, std::move(later), calling(&Naming::on_second_answer));
-  }
-
-  void on_second_answer(Reply&& reply) {
-    // The key's first use may have made the very event that has the name.
-    const bool conflicts =
-        reply.is(api::Status::kNameTaken) || reply.is(api::Status::kPlacedOtherwise);
-    finish(std::move(conflicts ? reused_ : reply));
+    finish(std::move(reply));
   }
 
   void give_up(Reply&& reply) {
@@ -93,7 +79,6 @@ class Naming : public Sequence<Naming> {
   Callback done_;
   api::EventId bearer_ = 0;  // The live event that has the name, if any.
   bool is_repeat_ = false;   // Of that one's creation.
-  Reply reused_;
 };
 
 }  // namespace
