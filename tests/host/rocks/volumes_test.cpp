@@ -188,6 +188,28 @@ TEST_F(VolumesTest, WhatIsErasedStaysOnlyWhileAViewOrAnExportHasIt) {
   EXPECT_EQ(contents_of(*store_->view(), table_of(2)).size(), 399);
 }
 
+// A move starts a new scan for each piece that it sends.
+TEST_F(VolumesTest, AScanReadsNoVolumeForEarlierTablesOrErasedValues) {
+  store_->put(Key::of_event(1, kBulkTable - 1), value_of(1, 0));
+  put_range(*store_, 1, 0, 200);
+  put_range(*store_, 2, 0, 200);
+  checkpoint();
+  const auto pin = backend_->view();  // So that nothing wipes the volumes meanwhile.
+  for (uint64_t number = 0; number < 200; ++number) store_->erase(table_of(2).add(number));
+  checkpoint();
+  const std::vector<fs::path> volumes = files(kVolumeSuffix);
+  ASSERT_FALSE(volumes.empty());
+  for (const fs::path& path : volumes) fs::rename(path, path.native() + ".hidden");
+  const auto view = backend_->view();
+  int visits = 0;
+  const auto first_only = [&](ByteView /*key*/, ByteView /*value*/) { return ++visits == 0; };
+  EXPECT_NO_THROW(view->scan(Key::whole_event(1), {}, first_only));
+  EXPECT_NO_THROW(view->scan(Key::whole_event(2), {}, first_only));
+  EXPECT_EQ(visits, 1);
+  EXPECT_ANY_THROW(view->scan(table_of(1), {}, first_only));
+  for (const fs::path& path : volumes) fs::rename(path.native() + ".hidden", path);
+}
+
 TEST_F(VolumesTest, ACopyMadeBeforeTheWipeIsWipedToo) {
   put_range(*store_, 1, 0, 200);
   put_range(*store_, 2, 0, 200);

@@ -93,6 +93,11 @@ class RocksView final : public View {
       }
       return going;
     };
+    // The search for a live value in the volumes may be long, and the visitor may stop before them.
+    if (!is_global(begin)) {
+      const Key bulk = Key::of_event(number_in(bytes_of(begin), 1), kBulkTable);
+      if (!visit_before(text_of(bulk.bytes()))) return;
+    }
     scan_volumes(begin, end, [&](std::string_view key, ByteView value) {
       if (!visit_before(key)) return false;
       if (cursor.valid() && cursor.key() == key) cursor.next();
@@ -151,6 +156,9 @@ class RocksView final : public View {
     DirectReader reader;
     scan_runs(*db_, options_.snapshot, event, from, [&](uint64_t /*event*/, const Run& run) {
       uint64_t number = std::max(from, run.first);
+      for (; run.values[number - run.first].struck(); ++number) {
+        if (number == run.last()) return key_of(number) < end;
+      }
       const uint64_t offset = run.offset_of(number);
       ByteView rest = reader.read(volume_path(db_->GetName(), run.volume), offset,
                                   run.offset_of(run.last() + 1) - offset);
