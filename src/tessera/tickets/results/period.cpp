@@ -14,6 +14,8 @@ constexpr size_t kMaxSpareRecords = 256;
 constexpr size_t kMaxUnfiled = 128;
 // Spare series left the cache long ago.
 constexpr size_t kSeriesAhead = 4;
+// A period has about a million keys, so at most about sixty events have more than this.
+constexpr size_t kMaxFirstKeys = 16'384;
 
 auto first_at_least(const Period::Series& series, uint64_t counter) {
   const auto& records = series.records;
@@ -71,19 +73,20 @@ void Period::settle() {
 }
 
 void Period::add_key(const Caller& key, const Outcome& outcome) {
-  keys_[key] = keep(outcome);
-  keys_added_ = true;
+  if (!keys_.insert_or_assign(key, keep(outcome)).second) return;
+  std::vector<Uid>& first = first_keys_[key.event];
+  if (first.size() < kMaxFirstKeys) first.push_back(key.client);
 }
 
 void Period::forget(uint64_t event) {
   forgotten_[event] = series_count_;
-  // One bequest forgets a thousand events that were never here.
-  if (!std::exchange(keys_added_, false) && !keyed_events_.contains(event)) return;
-  keyed_events_.clear();
-  absl::erase_if(keys_, [&](const auto& key) {
-    if (key.first.event != event) keyed_events_.insert(key.first.event);
-    return key.first.event == event;
-  });
+  const auto first = first_keys_.extract(event);
+  if (first.empty()) return;
+  if (first.mapped().size() < kMaxFirstKeys) {
+    for (const Uid& key : first.mapped()) keys_.erase(Caller{event, key});
+  } else {
+    absl::erase_if(keys_, [&](const auto& key) { return key.first.event == event; });
+  }
 }
 
 bool Period::is_void(size_t series) const {
@@ -100,6 +103,12 @@ void Period::list(uint64_t event, std::deque<Named>& records) const {
       records.push_back({{series.caller.client, counter}, record});
     }
   }
+  const auto first = first_keys_.find(event);
+  if (first == first_keys_.end()) return;
+  if (first->second.size() < kMaxFirstKeys) {
+    for (const Uid& key : first->second) records.push_back({{key, 0}, find_key({event, key})});
+    return;
+  }
   for (const auto& [key, record] : keys_) {
     if (key.event == event) records.push_back({{key.client, 0}, record});
   }
@@ -111,6 +120,7 @@ void Period::clear() {
   series_count_ = 0;
   ++generation_;
   const size_t keys = keys_.size();
+  first_keys_.clear();
   keys_.clear();
   keys_.reserve(keys);
 }

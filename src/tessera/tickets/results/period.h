@@ -112,9 +112,8 @@ class Period {
   // Filing a record takes two cache misses. Filing many at once overlaps them.
   std::vector<Unfiled> unfiled_;
   absl::flat_hash_map<Caller, const Record*> keys_;
-  // The events of keys_ as `forget` last saw them, unless a key has been added since.
-  absl::flat_hash_set<uint64_t> keyed_events_;
-  bool keys_added_ = false;
+  // Each event's first keys. Only an event with more than those costs a walk through all of keys_.
+  absl::flat_hash_map<uint64_t, std::vector<Uid>> first_keys_;
   absl::flat_hash_map<uint64_t, size_t> forgotten_;
 };
 
