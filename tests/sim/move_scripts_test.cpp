@@ -126,6 +126,25 @@ class MoveScripts : public testing::Test {
   api::EventId event_ = 0;
 };
 
+// Or the target's apply thread would wait for the load, and its other events with it.
+TEST_F(MoveScripts, ALargeEventsSourceWaitsUntilTheTargetHasLoadedIt) {
+  reserve(0);
+  ASSERT_EQ(ask(event_, api::CreateEvent{api::pack(api::grid_manifest(1, 50, 50))}),
+            api::Result{api::Status::kOk});
+  for (api::BuyerId buyer = 1; buyer <= 2500; ++buyer) {
+    const auto held = std::get<api::Held>(ask(event_, api::HoldBest{.buyer = buyer, .count = 1}));
+    ask(event_, api::Purchase{held.hold, std::to_string(buyer) + std::string(120, 'r')});
+  }
+  // Their threads for the disk get nothing done.
+  for (Node& node : cluster_.group(1).nodes) node.paces().state.hung = true;
+  ask(event_, api::MoveEvent{1});
+  await_stay(1, Stay::kArriving);
+  cluster_.run_for(5s);
+  EXPECT_EQ(cluster_.seller_of(event_), 0);
+  for (Node& node : cluster_.group(1).nodes) node.paces().state.hung = false;
+  EXPECT_EQ(await_rest().group, 1);
+}
+
 TEST_F(MoveScripts, TheHeirsOwnDepartureLeavesWhatItInherited) {
   tour_and_retire();
   keep_copies(0, false);

@@ -5,6 +5,9 @@
 
 namespace tessera::inventory {
 
+// A smaller image loads in a few milliseconds, so a move does not wait to hear of that.
+constexpr size_t kLargeImageBytes = 256 * kKiB;
+
 // The keys under an event from one suffix up to another, which is the end if it is empty.
 struct KeyRange {
   Bytes from;

@@ -98,6 +98,7 @@ api::StepTaken Arrivals::take(const Piece& step, Stamp stamp) {
   if (step.number < residence.next_piece ||
       (place != residence.stashed.end() && place->number == step.number)) {
     strays_ = true;
+    awaited_ = holdings_.tenants.of(event).long_load();
     return {};
   }
   residence.bytes += step.bytes.size();
@@ -119,6 +120,7 @@ api::StepTaken Arrivals::take(const Piece& step, Stamp stamp) {
   }
   if (problem != MoveProblem::kNone) return refuse(step.attempt, problem);
   const bool arrived = residence.stay == Stay::kHere;
+  awaited_ = holdings_.tenants.of(event).long_load();
   holdings_.settle(event, std::move(residence));
   return {.arrived = arrived};
 }

@@ -38,6 +38,9 @@ class Arrivals {
   bool take_strays() { return std::exchange(strays_, false); }
   // Work that another thread may do, to spare a later step. Whether it does changes no outcome.
   std::vector<tenants::Chore> take_chores() { return std::exchange(chores_, {}); }
+  // What the answer to the last step waits for, if anything. The source sends no more until it has
+  // that answer, so the apply thread is not left to wait for a load.
+  tenants::Chore take_awaited() { return std::exchange(awaited_, nullptr); }
 
  private:
   api::StepTaken refuse(const Attempt& attempt, api::MoveProblem problem);
@@ -51,6 +54,7 @@ class Arrivals {
   Standing& standing_;
   absl::btree_set<std::pair<api::EventId, uint64_t>> unsaved_;  // Stashed pieces, on this replica.
   std::vector<tenants::Chore> chores_;
+  tenants::Chore awaited_;
   bool strays_ = false;
 };
 

@@ -114,6 +114,7 @@ class Custody {
 
   void count(std::span<const Request> requests) { holdings_.meter.count(requests); }
   std::vector<tenants::Chore> take_chores() { return arrivals_.take_chores(); }
+  tenants::Chore take_awaited() { return arrivals_.take_awaited(); }
   bool take_strays() { return arrivals_.take_strays(); }
   // For `load` to pass on.
   void note_stalls(std::vector<std::string> stalls) { stalls_ = std::move(stalls); }

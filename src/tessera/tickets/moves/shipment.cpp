@@ -23,6 +23,13 @@ constexpr uint64_t kMaxStoredRounds = 10;
 // Each round goes faster still, in case that was guessed too low.
 constexpr size_t kCatchUpSpeed = 2;
 constexpr size_t kLeastReplayWorkPerS = 16 * kMiB;
+// Each round sends what changed during the last, so a move ends only if the rounds shrink. It is
+// given up once they have failed to for this long, which outlasts a burst or a change of leader.
+constexpr Duration kLongestLoss = 10s;
+// The size of a shorter round is mostly chance, and the limits on rounds end a series of those.
+constexpr Duration kTellingRound = 500ms;
+// A busy target may take this many times the least that loading an image takes.
+constexpr int kSlowestLoad = 50;
 
 }  // namespace
 
@@ -53,7 +60,7 @@ void Shipment::send(int64_t number, Letter& letter) {
   step.format = format_;
   // A target that refuses the attempt sends callers here too.
   if (number == kOpen) step.groups = source_;
-  ports_.send(letter.to, std::move(step), kCallTimeout,
+  ports_.send(letter.to, std::move(step), kCallTimeout + load_allowance_ / 4,
               [weak = weak_from_this(), number](const std::optional<api::StepTaken>& answer) {
                 if (const auto self = weak.lock()) self->on_answer(number, answer);
               });
@@ -73,6 +80,9 @@ void Shipment::on_answer(int64_t number, const std::optional<api::StepTaken>& an
 Instant Shipment::round_due() const {
   if (round_ || complete_ || letters_.contains(kOpen)) return kNever;
   if (stage_ == CopyStage::kBulk) return now_;
+  // The target answers the last piece of a large image once it has loaded it.
+  if (stage_ == CopyStage::kLoad && round_bytes_ > inventory::kLargeImageBytes && !letters_.empty())
+    return kNever;
   return std::max(paused_until_, round_began_ + (freezing_ ? kLastRoundsGap : kRoundGap));
 }
 
@@ -82,13 +92,23 @@ void Shipment::take(std::optional<Round> round, Instant now) {
                                                                      : MoveProblem::kInterrupted;
   round_ = std::move(round);
   round_began_ = now;
+  round_bytes_ = 0;
+  load_allowance_ = round_ ? kSlowestLoad * round_->pause() : 0us;
   ++rounds_;
+}
+
+bool Shipment::gains(Instant now) const {
+  // The image is no round of changes, so neither it nor the next can be compared with the last.
+  if (stage_ == CopyStage::kImage || stage_ == CopyStage::kLoad) return true;
+  return round_bytes_ < bytes_to_beat_ || now < round_began_ + kTellingRound;
 }
 
 void Shipment::end_round(Instant now) {
   complete_ = round_ && round_->is_last();
   if (round_) paused_until_ = now + round_->pause();
   round_.reset();
+  if (gains(now)) losing_since_ = kNever;
+  bytes_to_beat_ = round_bytes_ - round_bytes_ / 10;
   if (stage_ < CopyStage::kImage) {
     const bool close = now <= round_began_ + kShortStoredRound || rounds_ > kMaxStoredRounds;
     stage_ = close ? CopyStage::kImage : CopyStage::kMore;
@@ -132,6 +152,11 @@ size_t Shipment::send_piece(Instant now) {
   const size_t size = std::min(crate_.size() - crate_sent_, limits_.piece_bytes);
   const ByteView bytes =
       ByteView(crate_).subspan(std::exchange(crate_sent_, crate_sent_ + size), size);
+  round_bytes_ += size;
+  if (!freezing_ && !gains(now)) {
+    losing_since_ = std::min(losing_since_, now);
+    if (now > losing_since_ + kLongestLoss) failure_ = MoveProblem::kTooFast;
+  }
   const int64_t number = pieces_++;
   post(number, target_,
        Piece{attempt_, static_cast<uint64_t>(number), crate_sent_ == crate_.size(), bytes}, now);
@@ -143,7 +168,7 @@ Instant Shipment::poll(Instant now) {
   now_ = now;
   if (std::exchange(answered_, false)) heard_ = now;
   if (letters_.empty()) return kNever;
-  Instant next = heard_ + limits_.patience;
+  Instant next = heard_ + limits_.patience + load_allowance_;
   if (now >= next) failure_ = MoveProblem::kUnreachable;
   for (auto& [number, letter] : letters_) {
     if (letter.due <= now) send(number, letter);

@@ -61,6 +61,8 @@ class Shipment : public std::enable_shared_from_this<Shipment> {
   void send(int64_t number, Letter& letter);
   void on_answer(int64_t number, const std::optional<api::StepTaken>& answer);
   void end_round(Instant now);
+  // Whether the round so far is clearly smaller than the last.
+  [[nodiscard]] bool gains(Instant now) const;
 
   MoverPorts& ports_;
   const MoveLimits& limits_;
@@ -81,8 +83,13 @@ class Shipment : public std::enable_shared_from_this<Shipment> {
   inventory::CopyStage stage_ = inventory::CopyStage::kBulk;
   uint64_t rounds_ = 0;  // Since the image, once that has gone.
   Instant round_began_;
+  uint64_t round_bytes_ = 0;
+  uint64_t bytes_to_beat_ = UINT64_MAX;
+  Instant losing_since_ = kNever;  // No round has gained on the event since then.
   Instant piece_due_;
   Instant paused_until_;
+  Duration
+      load_allowance_{};  // How much longer answers may take, while the target loads the image.
   Bytes crate_;
   size_t crate_sent_ = 0;
   int64_t pieces_ = 0;

@@ -88,10 +88,15 @@ void TicketService::write(const Request& logged, Stamp stamp, AnswerSink& sink) 
   const auto decide = [&](tenants::Turn& turn) {
     return parts.custody.decide(turn, request, stamp);
   };
-  if (unstored) {
-    sink.answer(stamp, *unstored);
-  } else {
+  if (!unstored) {
     tenant.apply(logged, stamp, sink, decide);
+  } else if (tenants::Chore awaited = parts.custody.take_awaited()) {
+    sink.defer([awaited = std::move(awaited), answer = Answer{stamp, *unstored}] {
+      awaited();
+      return answer;
+    });
+  } else {
+    sink.answer(stamp, *unstored);
   }
   parts.erasures.note(watch, /*taken=*/!unstored);
 }

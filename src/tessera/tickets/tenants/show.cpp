@@ -96,6 +96,7 @@ Chore Show::receive(const Item& item) {
     results_.note_copied(pair->suffix, pair->value);
     if (pair->suffix.front() != inventory::kImageTable) return nullptr;
     begin_load();
+    copying_->large = pair->value.size() > inventory::kLargeImageBytes;
     return [loading = copying_->loading] { loading.wait(); };
   } else if (const auto* gone = std::get_if<Gone>(&item)) {
     inventory::erase_in_copy(lane_->store, id(), gone->suffix);
@@ -110,6 +111,11 @@ Chore Show::receive(const Item& item) {
     copying_ = nullptr;
   }
   return nullptr;
+}
+
+Chore Show::long_load() const {
+  if (!copying_ || !copying_->large) return nullptr;
+  return [loading = copying_->loading] { loading.wait(); };
 }
 
 void Show::begin_load() {

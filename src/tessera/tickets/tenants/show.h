@@ -46,6 +46,7 @@ class Show {
     // The first thread to wait for `loading` does the work, which may outlive the group.
     std::shared_future<void> loading;
     std::shared_ptr<Seats> loaded;
+    bool large = false;
   };
 
   // Any threads may call it at once.
@@ -56,6 +57,7 @@ class Show {
   std::optional<Round> ship(inventory::CopyStage stage, api::Rate rate,
                             std::optional<Complete> complete);
   Chore receive(const Item& item);
+  [[nodiscard]] Chore long_load() const;
   void stop_copying();
   void put_to_sleep();
   void wake(Waking waking);

@@ -40,6 +40,8 @@ class alignas(kCacheLineBytes) Tenant {
   // While it arrives: takes an item of a round, but for the last. It may wait for the disk, and may
   // return a chore.
   Chore receive(const Item& item) { return shipped().receive(item); }
+  // While it arrives: a chore that ends once its image is loaded. Null unless that may take long.
+  Chore long_load() { return shipped().long_load(); }
   // Whether it has received all that its source had.
   [[nodiscard]] bool is_complete(const Complete& complete);
   // Before its event is created: takes the stored refusals of the group where it was reserved.
