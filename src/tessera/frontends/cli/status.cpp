@@ -81,17 +81,25 @@ void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
   }
 }
 
+// The newest that any replica of the group has reported. Null if none has answered.
+const Membership* members_of(GroupId group, const std::vector<Row>& rows) {
+  const Membership* newest = nullptr;
+  for (const Row& row : rows) {
+    if (row.target.group != group || !row.status.value || row.diverged()) continue;
+    const Membership& members = row.status.value->report.membership;
+    // Another's may be from an entry that this leader has overwritten.
+    if (row.ready() && row.status.value->report.role == Role::kLeader) return &members;
+    if (newest == nullptr || members.since > newest->since) newest = &members;
+  }
+  return newest;
+}
+
 // The group sends nothing to a name that `replace` has left, whatever a file says.
 void warn_of_left_names(std::vector<Row>& rows) {
   for (Row& row : rows) {
-    const auto leader = std::ranges::find_if(rows, [&](const Row& other) {
-      return other.target.group == row.target.group && other.ready() &&
-             other.status.value->report.role == Role::kLeader;
-    });
-    if (row.ready() || leader == rows.end() || !leader->status.value) continue;
-    const Membership& membership = leader->status.value->report.membership;
-    if (row.target.replica >= membership.size()) continue;
-    const std::string& name = membership.members[row.target.replica].name_given(row.address);
+    const Membership* membership = members_of(row.target.group, rows);
+    if (row.ready() || membership == nullptr || row.target.replica >= membership->size()) continue;
+    const std::string& name = membership->members[row.target.replica].name_given(row.address);
     if (name == row.address) continue;
     row.warnings.push_back(
         fmt::format("its place has moved to {}. Use the newest cluster file, or move it back: "
@@ -264,6 +272,7 @@ boost::json::object to_json(const Row& row) {
                            {"replica", row.target.replica},
                            {"address", row.address},
                            {"ready", row.ready()}};
+  json["warnings"] = boost::json::array(row.warnings.begin(), row.warnings.end());
   if (!row.status.value) {
     json["error"] = row.status.error;
     return json;
@@ -276,7 +285,6 @@ boost::json::object to_json(const Row& row) {
   const admin::Build& build = row.status.value->build;
   json["build"] = {{"version", build.version}, {"commit", build.commit}};
   json["clock_offset_ms"] = row.clock_offset_ms;
-  json["warnings"] = boost::json::array(row.warnings.begin(), row.warnings.end());
   if (row.diverged()) json["divergence"] = report.diverged;
   boost::json::array& members = json["members"].emplace_array();
   for (const Address address : report.addresses) members.emplace_back(config::to_string(address));

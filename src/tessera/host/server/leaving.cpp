@@ -30,7 +30,7 @@ void leave(const Host& host, Link& link) {
       if (admin::Responder::claims(datagram.message)) responder.on_datagram(datagram, net::now());
     });
     link.flush(/*leading=*/false);
-    net::wait(inputs, more ? Instant{} : kNever);
+    net::wait(inputs, more ? Instant{} : net::now() + 1s);  // Or /livez would call it stuck.
   }
 }
 

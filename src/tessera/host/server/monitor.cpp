@@ -5,6 +5,7 @@
 #include "tessera/host/admin/names.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/net/poll.h"
+#include "tessera/host/server/pulse.h"
 
 namespace tessera::server {
 namespace {
@@ -14,6 +15,20 @@ constexpr Duration kStuckAfter = 10s;
 constexpr size_t kMaxConnections = 64;
 // Each is a time series for whoever collects them.
 constexpr size_t kEventsInMetrics = 10;
+// Until its group switches to this, a replica also gives its metrics under the names of release
+// 0.3.0, so that one set of alerts covers both releases during an upgrade.
+constexpr uint8_t kBaseUnitsFormat = 5;
+
+// Prometheus wants times in seconds, and units spelt out.
+struct Unit {
+  std::string_view ours;
+  std::string_view base;
+  double per_base;
+};
+constexpr std::array<Unit, 4> kUnits{{{"_unix_ms", "_timestamp_seconds", 1e3},
+                                      {"_ms", "_seconds", 1e3},
+                                      {"_us", "_seconds", 1e6},
+                                      {"_per_s", "_per_second", 1}}};
 
 http::Response plain(unsigned status, std::string text) {
   return {status, "text/plain; charset=utf-8", std::move(text)};
@@ -21,11 +36,12 @@ http::Response plain(unsigned status, std::string text) {
 
 class Monitor final : public http::Handler {
  public:
-  Monitor(const Options& options, const StatusBoard& board)
+  Monitor(const Options& options, const StatusBoard& board, std::shared_ptr<const Pulse> pulse)
       : labels_(fmt::format(R"(group="{}",replica="{}")", options.group, options.replica)),
         build_labels_(fmt::format(R"(,version="{}",commit="{}")", options.build.version,
                                   options.build.commit)),
-        board_(board) {}
+        board_(board),
+        pulse_(std::move(pulse)) {}
 
   std::variant<http::Admission, http::Response> admit(const http::Request& head) override {
     if (head.method == "GET") return http::Admission{};
@@ -44,7 +60,7 @@ class Monitor final : public http::Handler {
  private:
   [[nodiscard]] http::Response answer(std::string_view path) const {
     const std::optional<StatusBoard::Posting> posting = board_.read();
-    const bool stuck = posting && net::now() - posting->at > kStuckAfter;
+    const bool stuck = net::now() - (posting ? posting->at : pulse_->last()) > kStuckAfter;
     const bool ready = posting && !stuck && posting->status.report.ready;
     if (path == "/livez") return stuck ? plain(503, "stuck\n") : plain(200, "live\n");
     if (path == "/readyz" && posting && !posting->status.report.diverged.empty()) {
@@ -58,8 +74,14 @@ class Monitor final : public http::Handler {
     if (posting) {
       const bool leads = posting->status.report.role == Role::kLeader;
       text += metric({"is_leader", "It leads its group", leads});
-      for (const admin::Figure& figure : admin::figures_of(posting->status)) text += metric(figure);
-      text += hottest(posting->status.load);
+      const bool old_names = posting->status.report.format < kBaseUnitsFormat;
+      for (const admin::Figure& figure : admin::figures_of(posting->status)) {
+        const std::string converted = in_base_unit(figure);
+        text += converted;
+        if (converted.empty() || old_names) text += metric(figure);
+      }
+      text += hottest("tessera_event_requests_per_second", posting->status.load);
+      if (old_names) text += hottest("tessera_event_requests_per_s", posting->status.load);
       text += stage_metrics(posting->status.report.waits);
     }
     return {200, "text/plain; version=0.0.4; charset=utf-8", std::move(text)};
@@ -67,21 +89,37 @@ class Monitor final : public http::Handler {
 
   [[nodiscard]] std::string metric(const admin::Figure& figure,
                                    std::string_view more_labels = {}) const {
-    return fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n{0}{{{3}{4}}} {5}\n",
-                       fmt::format("tessera_{}{}", figure.name, figure.cumulative ? "_total" : ""),
-                       figure.help, figure.cumulative ? "counter" : "gauge", labels_, more_labels,
-                       figure.value);
+    return lines(figure, figure.name, fmt::to_string(figure.value), more_labels);
   }
 
-  [[nodiscard]] std::string hottest(const api::GroupLoad& load) const {
-    std::string text =
-        "# HELP tessera_event_requests_per_s What its group's busiest events have lately been "
-        "asked\n"
-        "# TYPE tessera_event_requests_per_s gauge\n";
+  // Empty if its unit needs no change.
+  [[nodiscard]] std::string in_base_unit(const admin::Figure& figure) const {
+    std::string_view name = figure.name;
+    for (const Unit& unit : kUnits) {
+      if (!name.ends_with(unit.ours)) continue;
+      name.remove_suffix(unit.ours.size());
+      return lines(figure, fmt::format("{}{}", name, unit.base),
+                   fmt::to_string(figure.value / unit.per_base), {});
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::string lines(const admin::Figure& figure, std::string_view name,
+                                  std::string_view value, std::string_view more_labels) const {
+    return fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n{0}{{{3}{4}}} {5}\n",
+                       fmt::format("tessera_{}{}", name, figure.cumulative ? "_total" : ""),
+                       figure.help, figure.cumulative ? "counter" : "gauge", labels_, more_labels,
+                       value);
+  }
+
+  [[nodiscard]] std::string hottest(std::string_view name, const api::GroupLoad& load) const {
+    std::string text = fmt::format(
+        "# HELP {0} What its group's busiest events have lately been asked\n# TYPE {0} gauge\n",
+        name);
     const size_t shown = std::min(load.hottest.size(), kEventsInMetrics);
     for (const api::EventLoad& event : std::span(load.hottest).first(shown)) {
-      text += fmt::format("tessera_event_requests_per_s{{{},event=\"evt_{}\"}} {}\n", labels_,
-                          event.event, event.rate.requests_per_s);
+      text += fmt::format("{}{{{},event=\"evt_{}\"}} {}\n", name, labels_, event.event,
+                          event.rate.requests_per_s);
     }
     return text;
   }
@@ -101,6 +139,7 @@ class Monitor final : public http::Handler {
   std::string labels_;
   std::string build_labels_;
   const StatusBoard& board_;
+  std::shared_ptr<const Pulse> pulse_;  // For the times when nothing is posted.
 };
 
 }  // namespace
@@ -127,7 +166,9 @@ std::unique_ptr<http::Server> start_monitor(const Options& options, const Status
                           .port = options.http->port,
                           .allow_plain_http = true,  // It holds no secret, and changes nothing.
                           .limits = {.max_connections = kMaxConnections}},
-      [&](http::Loop& /*loop*/) { return std::make_unique<Monitor>(options, board); });
+      [&, pulse = std::make_shared<Pulse>()](http::Loop& /*loop*/) {
+        return std::make_unique<Monitor>(options, board, pulse);
+      });
 }
 
 }  // namespace tessera::server
