@@ -107,6 +107,24 @@ TEST_P(Answers, ThatAreLargeFillALinkWithAShortQueue) {
   EXPECT_LT(wait_for(read(2, kLargestBytes)), 900ms);
 }
 
+TEST_P(Answers, OfWritesComeThoughNoParcelHoldsThemAll) {
+  start_a_tally();
+  Clients& clients = world->clients();
+  const auto write_for = [&](uint32_t bytes) {
+    const Operation operation = clients.make(1, RequestKind::kWrite);
+    return &clients.call(1, {.kind = RequestKind::kWrite,
+                             .scope = 1,
+                             .id = operation.id,
+                             .command = encode(bytes, Bytes())});
+  };
+  std::vector<const Attempt*> large(wire::kMaxParcelBytes / kLargestBytes + 4);
+  std::ranges::generate(large, [&] { return write_for(kLargestBytes); });
+  const Attempt* small = write_for(0);
+  wait_for(*small);
+  EXPECT_FALSE(large.back()->answered());
+  for (const Attempt* attempt : large) wait_for(*attempt);
+}
+
 // A host slices what is too large for the client's path, and one lost slice loses the piece.
 TEST_P(Answers, ThatAreLargeComeInPiecesThatFitAShortQueue) {
   setup.settings.max_datagram_bytes = kMaxDatagramBytes;

@@ -8,8 +8,10 @@ namespace {
 // Past this, a body's further reads are not run, and their clients are told to send them again.
 // The answers that need the disk get as much again.
 constexpr size_t kEnoughBytes = kMiB;
+// Writes' answers up to this size get as much again, so that a sale does not wait for large ones.
+constexpr size_t kSmallAnswerBytes = kKiB;
 
-class Collector final : public AnswerSink {
+class Collector : public AnswerSink {
  public:
   Collector(Answers& answers, uint16_t request) : answers_(answers), request_(request) {}
 
@@ -21,6 +23,22 @@ class Collector final : public AnswerSink {
  private:
   Answers& answers_;
   uint16_t request_;
+};
+
+// A write runs whether or not its answer fits. Its client sends it again, and gets the stored one.
+class WriteCollector final : public Collector {
+ public:
+  WriteCollector(Answers& answers, uint16_t request)
+      : Collector(answers, request), parcel_(answers.parcel) {}
+
+  [[gnu::flatten]] void answer(Stamp stamp, ByteView result) override {
+    const size_t full = result.size() <= kSmallAnswerBytes ? 2 * kEnoughBytes : kEnoughBytes;
+    if (parcel_.size() >= full) return Collector::answer(wire::ParcelAnswer::kNoRoom, {});
+    Collector::answer(stamp, result);
+  }
+
+ private:
+  const Bytes& parcel_;
 };
 
 void run_read(Service& service, const Request& request, uint16_t number, Stamp stamp,
@@ -56,7 +74,7 @@ class Batcher {
         answers->has_reads = true;
         if (answers->reads) run_read(service_, requests_[i], number, stamp, *answers->reads);
       } else {
-        Collector collector(answers->writes, number);
+        WriteCollector collector(answers->writes, number);
         service_.write(requests_[i], stamp, collector);
       }
     }
