@@ -91,6 +91,29 @@ class Transfers : public Scenario {
         "a part of a snapshot", [&] { return node(b).machine().has_staged(); }, 20s);
   }
 
+  // Returns the source of B's snapshot.
+  ReplicaId begin_long_snapshot() {
+    begin_slow_snapshot(50ms);
+    until("a source", [&] { return !report(b).slot_sources.empty(); });
+    return report(b).slot_sources[0];
+  }
+
+  // The longest that the network carries no piece to B in that time. B's own figure is not trusted.
+  Duration longest_stall_in(Duration time) {
+    Instant last = world->now();
+    Duration longest{};
+    world->fabric().set_filter([&](const Packet& packet, Address to) {
+      if (to.ip == node(b).ip() && is<wire::ChunkPiece>(packet)) {
+        longest = std::max(longest, world->now() - std::exchange(last, world->now()));
+      }
+      return false;
+    });
+    wait(time);
+    world->fabric().set_filter({});
+    EXPECT_EQ(report(b).counters.snapshots_installed, 0);
+    return std::max(longest, world->now() - last);
+  }
+
  private:
   void note_transfer(const Packet& packet) {
     if (packet.from.ip != node(b).ip() || !is<wire::ChunkAsk>(packet)) return;
@@ -236,6 +259,41 @@ TEST_P(Transfers, ASnapshotThatIsGivenUpLeavesNoFiles) {
   world->fabric().set_filter({});
   world->fabric().widen_all();
   await_all_ready();
+}
+
+TEST_P(Transfers, ALeaderThatHandsOverAndStopsStallsNoSnapshot) {
+  const ReplicaId source = begin_long_snapshot();
+  steer_to(source);
+  wait(8s);
+  const Term term = report(source).term;
+  node(source).tell([](replica::Replica& replica) { replica.drain(); });
+  until("a new term", [&] { return report(b).term > term; });
+  const uint64_t left = report(b).headway.snapshot_bytes_left;
+  until("a chunk in that term", [&] { return report(b).headway.snapshot_bytes_left < left; });
+  node(source).kill();
+  EXPECT_LT(longest_stall_in(4s) / 1ms, 2000);
+  world->fabric().widen_all();
+}
+
+TEST_P(Transfers, TheWaitForASnapshotsSourceCountsAsAStall) {
+  ReplicaId source = begin_long_snapshot();
+  world->fabric().set_filter([leader = node(a).ip()](const Packet& packet, Address to) {
+    return to.ip == leader && is<wire::ChunkAsk>(packet);
+  });
+  until(
+      "a follower as the source",
+      [&] {
+        if (const auto sources = report(b).slot_sources; !sources.empty()) source = sources[0];
+        return source != a;
+      },
+      10s);
+  world->fabric().set_filter({});
+  wait(8s);
+  node(source).kill();
+  const Duration seen = longest_stall_in(3s);
+  ASSERT_GT(seen / 1ms, 2500);
+  EXPECT_NEAR(report(b).counters.longest_transfer_stall_us, seen.count(), 300'000);
+  world->fabric().widen_all();
 }
 
 TEST_P(Transfers, ASnapshotEndsThoughHeartbeatsAreSecondsApart) {

@@ -390,6 +390,15 @@ void CatchUp::note_headway() {
   forecast_.note(context_.now, context_.lags() ? headway : Headway{});
 }
 
+bool CatchUp::has_a_source() const {
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const wire::Status& peer = roster_[id].status;
+    if (id != context_.id && roster_.alive(id) && contains(peer.hears, context_.id) && !peer.lags())
+      return true;
+  }
+  return false;
+}
+
 void CatchUp::poll(bool room) {
   consensus::Follower* follower = node_.follower();
   const bool installing = std::holds_alternative<Installing>(snapshot_);
@@ -399,9 +408,12 @@ void CatchUp::poll(bool room) {
   if (!context_.catching_up || phase() != Phase::kEntries || !room) wanting_since_ = context_.now;
   context_.pulls.set_transferring(slots_.used() > 0);
   // Only a follower catches up, but a hollow replica may also stand and lead.
-  if (phase() == Phase::kInstalling || !context_.lags()) return;
+  if (phase() == Phase::kInstalling || !context_.lags()) return slots_.end_stall();
 
-  if (const auto failure = slots_.poll()) {
+  if (!has_a_source()) slots_.end_stall();
+  const bool waiting =
+      phase() == Phase::kSnapshot ? fetch()->awaits_source() : phase() == Phase::kEntries && room;
+  if (const auto failure = slots_.poll(waiting)) {
     restart_at(taken_ + 1);
     if (phase() == Phase::kSnapshot) fetch()->resume(failure->refused);
     if (failure->timed_out && !(phase() == Phase::kEntries && awaits_spill()))

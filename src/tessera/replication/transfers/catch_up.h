@@ -130,6 +130,8 @@ class CatchUp {
   void on_installed(ReplicaId source, bool whole);
   void share_slots(const consensus::Follower* follower);
   void note_headway();
+  // Whether some peer that is up to date and this replica hear each other.
+  [[nodiscard]] bool has_a_source() const;
 
   peers::Context& context_;
   const peers::Roster& roster_;

@@ -19,10 +19,7 @@ std::vector<ReplicaId> Slots::sources() const {
 }
 
 void Slots::fetch(ReplicaId source, const wire::Chunk& chunk) {
-  if (slots_.empty()) {
-    polled_ = context_.now;
-    stall_ = {};
-  }
+  if (slots_.empty()) polled_ = context_.now;
   slots_.push_back(
       {context_.term, source, roster_[source].run, next_transfer_++, chunk, context_.now});
   if (used() == context_.settings.receive_slots) TESSERA_MARK("all receive slots in use");
@@ -128,18 +125,18 @@ bool Slots::failed(const Slot& slot) {
   return true;
 }
 
-void Slots::time_stall(Duration elapsed) {
-  if (std::ranges::all_of(slots_, [](const Slot& slot) { return slot.assembly.complete(); }))
-    return;
+void Slots::time_stall(Duration elapsed, bool waiting) {
+  const auto whole = [](const Slot& slot) { return slot.assembly.complete(); };
+  if (slots_.empty() ? !waiting : std::ranges::all_of(slots_, whole)) return;
   stall_ += elapsed;
   uint64_t& longest = context_.counters.longest_transfer_stall_us;
   longest = std::max<uint64_t>(longest, stall_.count());
 }
 
-std::optional<Slots::Failure> Slots::poll() {
+std::optional<Slots::Failure> Slots::poll(bool waiting) {
   const Duration elapsed = std::min(context_.now - std::exchange(polled_, context_.now),
                                     2 * context_.settings.heartbeat);
-  time_stall(elapsed);
+  time_stall(elapsed, waiting);
   for (Slot& slot : slots_) {
     if (!slot.assembly.complete()) slot.stalled += elapsed;
     if (failed(slot)) {

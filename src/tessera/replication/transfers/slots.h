@@ -48,7 +48,10 @@ class Slots {
   };
   // Asks again for lost pieces. If a slot has failed, frees them all and says so: the later ones
   // are no use without it, and the caller resumes from what it has taken.
-  std::optional<Failure> poll();
+  // `waiting` says that the caller wants bytes even if no slot is open, which counts as a stall.
+  std::optional<Failure> poll(bool waiting = false);
+  // Nothing is wanted, or no peer could give it. The next stall is timed from here.
+  void end_stall() { stall_ = {}; }
 
  private:
   struct Slot {
@@ -71,7 +74,7 @@ class Slots {
   [[nodiscard]] Duration distance() const;
   [[nodiscard]] size_t room() const;
   void excuse_since(Instant asked);
-  void time_stall(Duration elapsed);
+  void time_stall(Duration elapsed, bool waiting);
   [[nodiscard]] bool timed_out(const Slot& slot) const;
   [[nodiscard]] bool failed(const Slot& slot);
 
@@ -81,7 +84,7 @@ class Slots {
   std::deque<Slot> slots_;
   uint64_t next_transfer_;
   Instant polled_;
-  Duration stall_{};  // Since any slot had a piece. Stale pieces do not end it.
+  Duration stall_{};  // Since any slot had a piece. Stale pieces and new slots do not end it.
   size_t most_bytes_ = context_.settings.transfer_chunk_bytes;
 };
 

@@ -11,6 +11,8 @@ constexpr int kMaxFailures = 4;
 // Another source has other files, so all would be fetched again. One that stalls or restarts is
 // therefore given this share of the time that the snapshot has taken.
 constexpr int kPatienceShare = 2;
+// But no more than this around a change of leader, which may stall a follower for 2 s in all.
+constexpr Duration kPatienceAcrossTerms = 1s;
 
 bool plain_name(const SnapshotFile& file) {
   return !file.name.empty() && file.name[0] != '.' &&
@@ -38,8 +40,9 @@ SnapshotFetch::SnapshotFetch(peers::Context& context, const peers::Roster& roste
 bool SnapshotFetch::viable() const {
   if (!stalled()) return true;
   // Neither a quorum nor a new term's work waits for a source.
+  const bool same_term = context_.term == term_ && !source_has_led_;
   return roster_[source_].header.incarnation == source_life_ && context_.now < patience_ends_ &&
-         !context_.hollow && (context_.term == term_ || roster_.alive(source_));
+         !context_.hollow && (same_term || context_.now < gave_ + kPatienceAcrossTerms);
 }
 
 bool SnapshotFetch::stalled() const {
@@ -98,6 +101,7 @@ void SnapshotFetch::take_file_chunk(const wire::FileChunk& chunk, Bytes bytes) {
   staged_[name] = chunk.offset + chunk.size;
   bytes_left_ -= chunk.size;
   patience_ends_ = context_.now + (context_.now - began_) / kPatienceShare;
+  gave_ = context_.now;
   term_ = context_.term;
   failures_ = 0;
   ++*staging_;
@@ -126,6 +130,7 @@ bool SnapshotFetch::ask_for_files(const Snapshot& snapshot) {
 
 std::optional<std::pair<Snapshot, CheckpointMeta>> SnapshotFetch::poll(Index log_from,
                                                                        Index log_to) {
+  source_has_led_ |= roster_[source_].status.leader == source_;
   while (auto fetched = slots_.take()) {
     if (const auto* chunk = std::get_if<wire::FileChunk>(&fetched->chunk)) {
       take_file_chunk(*chunk, std::move(fetched->bytes));

@@ -19,6 +19,10 @@ class SnapshotFetch {
   [[nodiscard]] Instant began() const { return began_; }
   // False once the source has given nothing for long.
   [[nodiscard]] bool viable() const;
+  // False while it waits for this replica's own disk.
+  [[nodiscard]] bool awaits_source() const {
+    return *staging_ == 0 && (!snapshot_ || bytes_left_ > 0);
+  }
   // Whether the source has checked all the staged bytes.
   [[nodiscard]] bool checked() const { return checked_; }
   // The index of the snapshot under way, once known.
@@ -51,7 +55,11 @@ class SnapshotFetch {
   bool checked_;
   Instant began_;
   Instant patience_ends_ = Instant::min();
-  Term term_{};  // When the last chunk came.
+  // When the last chunk came.
+  Instant gave_;
+  Term term_{};
+  // A leader that stops hands over first, so its last chunks may come in the next term.
+  bool source_has_led_ = false;
 
   uint64_t round_;
   std::optional<Snapshot> snapshot_;
