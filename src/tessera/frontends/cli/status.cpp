@@ -65,6 +65,7 @@ void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
         "its state differs from a peer's, and too few others run to show which is right. Start "
         "them, or else restart both of these");
   }
+  if (!report.hang.empty()) row.warnings.push_back(report.hang);
   if (report.headway.losing_ground) {
     row.warnings.emplace_back(
         "it is losing ground: its link, disk or processor, or its source's, is too slow for this "

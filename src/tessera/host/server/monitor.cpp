@@ -66,6 +66,9 @@ class Monitor final : public http::Handler {
     if (path == "/readyz" && posting && !posting->status.report.diverged.empty()) {
       return plain(503, fmt::format("diverged: {}\n", posting->status.report.diverged));
     }
+    if (path == "/readyz" && posting && !posting->status.report.hang.empty()) {
+      return plain(503, fmt::format("not ready: {}\n", posting->status.report.hang));
+    }
     if (path == "/readyz") return ready ? plain(200, "ready\n") : plain(503, "not ready\n");
     if (path != "/metrics") return plain(404, "try /metrics, /livez or /readyz\n");
 

@@ -494,7 +494,8 @@ Report Replica::report() const {
           .readiness = context.votes() ? readiness : Readiness::kNoVote,
           .last_term = parts.log.end().first,
           .moved = parts.node.moved(),
-          .in_doubt = context.in_doubt && !parts.silenced};
+          .in_doubt = context.in_doubt && !parts.silenced,
+          .hang = std::string(parts.status_sender.hangs().cause())};
 }
 
 }  // namespace tessera::replica

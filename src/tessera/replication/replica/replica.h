@@ -74,6 +74,7 @@ struct Report {
   Term last_term{};
   bool moved = false;     // It was vouched for as a copy, and needs all that it awaits.
   bool in_doubt = false;  // Its state differs from a peer's, and no more replicas back its own.
+  std::string hang;       // What has stopped working in it, if anything has.
 
   // Its log starts past its state.
   [[nodiscard]] bool hollow() const { return first > applied + 1; }

@@ -14,6 +14,7 @@ constexpr Duration kFreshOfferGap = 1ms;
 
 Readiness StatusSender::readiness() const {
   const Readiness proven = from_.node.readiness();
+  if (!hangs_.cause().empty()) return std::min(proven, Readiness::kMayVote);
   if (proven < Readiness::kProven || context_.leader == kNoReplica) return proven;
   const std::optional<Index> missed = roster_.commit_on_return();
   const Index applied = from_.applier.applied();
@@ -103,8 +104,10 @@ Duration StatusSender::least_gap() const {
 }
 
 void StatusSender::send() {
+  const bool room = from_.applier.log_has_room();
+  hangs_.look(room);
   wire::Status next = status();
-  next.log_full = !from_.applier.log_has_room();
+  next.log_full = !room;
   next.hears = roster_.all_alive();
   next.queue_ms = std::min<int64_t>(roster_.paths().own_queue() / 1ms, UINT16_MAX);
   next.relayed_clients = from_.intake.relayed_clients();

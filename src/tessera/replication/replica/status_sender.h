@@ -2,6 +2,7 @@
 
 #include "tessera/replication/replica/applier.h"
 #include "tessera/replication/replica/door.h"
+#include "tessera/replication/replica/hangs.h"
 
 namespace tessera::replica {
 
@@ -31,6 +32,7 @@ class StatusSender {
   void poll();
   // The one answer to whether this replica may vote, and is ready. It is never kNoVote.
   [[nodiscard]] Readiness readiness() const;
+  [[nodiscard]] const Hangs& hangs() const { return hangs_; }
 
  private:
   // Made each turn, so without what only peers read: the lists, and log_full, which takes a lock.
@@ -49,6 +51,7 @@ class StatusSender {
   peers::Post& post_;
   Run run_;
   Sources from_;
+  Hangs hangs_{context_, from_.log, from_.applier};
 
   wire::Status sent_;
   Instant told_all_;

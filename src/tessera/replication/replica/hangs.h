@@ -1,0 +1,33 @@
+#pragma once
+
+#include "tessera/replication/replica/applier.h"
+
+namespace tessera::replica {
+
+// Notices that this replica's disk or service has stopped working. Such a replica still sends
+// heartbeats, and at a light load it is never many entries behind.
+class Hangs {
+ public:
+  Hangs(peers::Context& context, const consensus::RaftLog& log, const Applier& applier)
+      : context_(context), log_(log), applier_(applier) {}
+
+  // `room` says whether the log can take more. Logs each change of the cause.
+  void look(bool room);
+  // As a sentence for the operator. Empty while nothing hangs.
+  [[nodiscard]] std::string_view cause() const { return cause_; }
+
+ private:
+  peers::Context& context_;
+  const consensus::RaftLog& log_;
+  const Applier& applier_;
+  Instant looked_ = context_.now;
+  Index synced_{};
+  Index applied_{};
+  // How long each has got nowhere, not counting time that this process was paused.
+  Duration sync_wait_{};
+  Duration apply_wait_{};
+  Duration room_wait_{};
+  std::string_view cause_;
+};
+
+}  // namespace tessera::replica
