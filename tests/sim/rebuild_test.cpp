@@ -70,7 +70,12 @@ TEST_P(Rebuilds, OneSnapshotWillDoThoughItsInstallOutlastsTheMemory) {
 TEST_P(Rebuilds, WithNoRoomToSpillTheSameScriptFetchesAgain) {
   start_busy(0);
   rebuild_b_slowly();
-  EXPECT_GT(report(b).counters.snapshots_installed, 1);
+  // B finds a whole snapshot too old either after its install or before it. The latter may happen
+  // once with a spill too, and a refusal would also repeat a round.
+  const bool fetched_in_vain =
+      reached_marks()["snapshot round repeated"] > 1 && !reached("transfer refused");
+  EXPECT_TRUE(report(b).counters.snapshots_installed > 1 || fetched_in_vain);
+  EXPECT_FALSE(reached("spilled entries served"));
 }
 
 TEST_P(Rebuilds, ARestartNeedsNoSnapshotAndOneFollowerSpillsForIt) {
