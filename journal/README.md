@@ -153,6 +153,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Fifteenth | [independent-check-15](independent-check-15.md) | |
 | Sixteenth | [independent-check-16](independent-check-16.md) | |
 | Seventeenth | [independent-check-17](independent-check-17.md) | |
+| Those for 0.4.0, and where the refused work is kept | [independent-check-21](independent-check-21.md) | |
 
 ## Bugs
 
@@ -493,3 +494,187 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | `vouch` took a file that was cut short, once `log_bytes` was lowered | [vouch-takes-a-cut-file-after-log-bytes-was-lowered](bugs/vouch-takes-a-cut-file-after-log-bytes-was-lowered.md) |
 | A written-off event sells in a group that was added later | [written-off-event-sells-in-a-later-group](bugs/written-off-event-sells-in-a-later-group.md) |
 | A script of wrong clocks failed on a quarter of its seeds | [wrong-clocks-script-heard-the-dead](bugs/wrong-clocks-script-heard-the-dead.md) |
+| A build at -O1 crashed when it moved an event | [a-build-at-O1-crashes-in-a-move](bugs/a-build-at-O1-crashes-in-a-move.md) |
+| A copy took the mark of its running original | [a-copy-takes-its-originals-mark](bugs/a-copy-takes-its-originals-mark.md) |
+| A replica called its damaged manifest sound | [a-damaged-manifest-is-called-sound](bugs/a-damaged-manifest-is-called-sound.md) |
+| A slow sale left one more file every 10 s | [a-file-for-each-checkpoint](bugs/a-file-for-each-checkpoint.md) |
+| A power cut soon after a copied state started lost the group | [a-fresh-copy-is-not-synced](bugs/a-fresh-copy-is-not-synced.md) |
+| A copy without its state passed for a hollow replica | [a-missing-state-passes-for-hollow](bugs/a-missing-state-passes-for-hollow.md) |
+| A reboot hid a move from the next vouch | [a-reboot-hides-a-move](bugs/a-reboot-hides-a-move.md) |
+| A restore that was copied over old directories gave out an order number again | [a-restore-over-old-directories](bugs/a-restore-over-old-directories.md) |
+| A vacated host started on an empty directory | [a-vacated-host-starts-empty](bugs/a-vacated-host-starts-empty.md) |
+| A replica whose directory vanished made a new one, over its mark | [a-vanished-directory-is-made-anew](bugs/a-vanished-directory-is-made-anew.md) |
+| A cluster file with a wrong group size was taken | [a-wrong-group-size-is-taken](bugs/a-wrong-group-size-is-taken.md) |
+| A zeroed `marks-folder` stopped every start | [a-zeroed-marks-folder-record](bugs/a-zeroed-marks-folder-record.md) |
+| An `add-group` that was cut short at its end could not be repeated | [add-group-cannot-be-repeated-at-its-end](bugs/add-group-cannot-be-repeated-at-its-end.md) |
+| Added seats were a pair across a sold one | [added-seats-pair-across-a-sold-one](bugs/added-seats-pair-across-a-sold-one.md) |
+| `All areas` after a single line sold the house twice | [all-areas-sells-the-house-twice](bugs/all-areas-sells-the-house-twice.md) |
+| An old mark hid a move back to an earlier host | [an-old-mark-hides-a-move-back](bugs/an-old-mark-hides-a-move-back.md) |
+| Archiving empty events shed another event's holds | [archiving-walks-every-events-keys](bugs/archiving-walks-every-events-keys.md) |
+| A large event that arrived stalled its target for a second | [arriving-event-stalls-its-target](bugs/arriving-event-stalls-its-target.md) |
+| `restore` ignored `--log-format`, and `verify-backup` passed a longer `contents` | [backup-tools-ignore-input](bugs/backup-tools-ignore-input.md) |
+| A batch of creations stopped the group's other sales | [batch-of-creations-stops-other-sales](bugs/batch-of-creations-stops-other-sales.md) |
+| `tessera bench` passed false answers, and failed true ones | [bench-passes-a-false-not-done](bugs/bench-passes-a-false-not-done.md) |
+| A busy client took healthy groups for closed | [busy-client-takes-groups-for-closed](bugs/busy-client-takes-groups-for-closed.md) |
+| Busy disks shed an urgent read, and ended an export | [busy-disks-shed-an-urgent-read](bugs/busy-disks-shed-an-urgent-read.md) |
+| Changes of channels used up the amendments | [channel-changes-use-up-amendments](bugs/channel-changes-use-up-amendments.md) |
+| A client that was made after a fork hung for ever | [client-after-a-fork-hangs](bugs/client-after-a-fork-hangs.md) |
+| A client whose last owner was a callback aborted its program | [client-ends-in-its-own-callback](bugs/client-ends-in-its-own-callback.md) |
+| Clients behind one NAT address shared a path | [clients-behind-one-address-share-a-path](bugs/clients-behind-one-address-share-a-path.md) |
+| `cluster up` failed after a retirement that was cut short | [cluster-up-fails-after-half-a-retirement](bugs/cluster-up-fails-after-half-a-retirement.md) |
+| Warming took most of a small memory limit, and CPU quotas were ignored | [container-limits-are-passed](bugs/container-limits-are-passed.md) |
+| A creation after half an archiving was unknown for ever | [creation-after-half-an-archiving-stays-unknown](bugs/creation-after-half-an-archiving-stays-unknown.md) |
+| Two events could not be created under the same key | [creations-share-one-scope-of-keys](bugs/creations-share-one-scope-of-keys.md) |
+| The curl example failed although its purchase was done | [curl-example-does-not-retry](bugs/curl-example-does-not-retry.md) |
+| The curl example failed after the tutorial | [curl-example-fails-after-the-tutorial](bugs/curl-example-fails-after-the-tutorial.md) |
+| The curl example showed its token to every user | [curl-example-shows-its-token](bugs/curl-example-shows-its-token.md) |
+| Three replicas with one flipped bit each gave up their votes together | [damaged-majority-drops-its-votes](bugs/damaged-majority-drops-its-votes.md) |
+| A damaged replica gave up its vote while a peer only seemed ready | [damaged-replica-leaves-too-early](bugs/damaged-replica-leaves-too-early.md) |
+| Files of no use kept a replica from starting on a full disk | [dead-files-block-a-start-on-a-full-disk](bugs/dead-files-block-a-start-on-a-full-disk.md) |
+| A replica confirmed sales after files of its state were deleted | [deleted-state-files-go-unnoticed](bugs/deleted-state-files-go-unnoticed.md) |
+| Deploying again stranded every sale | [deploying-again-strands-every-sale](bugs/deploying-again-strands-every-sale.md) |
+| Dinars were given no decimals | [dinars-have-no-decimals](bugs/dinars-have-no-decimals.md) |
+| The documented firewall stopped a second group | [documented-firewall-stops-a-group](bugs/documented-firewall-stops-a-group.md) |
+| A price in "dollars and cents" sold at a hundredth | [dollars-and-cents-sell-at-a-hundredth](bugs/dollars-and-cents-sell-at-a-hundredth.md) |
+| A drain alternated between two targets that failed | [drain-alternates-between-two-bad-targets](bugs/drain-alternates-between-two-bad-targets.md) |
+| `dump-log` failed on a read-only disk | [dump-log-on-a-read-only-disk](bugs/dump-log-on-a-read-only-disk.md) |
+| An empty body refunded or released everything | [empty-body-refunds-everything](bugs/empty-body-refunds-everything.md) |
+| Exports and answers dropped bytes that are not UTF-8 | [export-drops-bytes](bugs/export-drops-bytes.md) |
+| A buyer's text could steer a terminal or a spreadsheet | [export-passes-controls](bugs/export-passes-controls.md) |
+| A far gateway showed healthy replicas as down | [far-gateway-shows-replicas-down](bugs/far-gateway-shows-replicas-down.md) |
+| A fee became the price | [fee-column-becomes-the-price](bugs/fee-column-becomes-the-price.md) |
+| A rejoin deleted another program's files | [foreign-files-are-deleted](bugs/foreign-files-are-deleted.md) |
+| A client that gathered its calls shed them for ever after a rush | [gathering-client-sheds-for-ever](bugs/gathering-client-sheds-for-ever.md) |
+| A group that was added during a switch was written off with its sales | [group-added-during-a-switch-is-written-off-with-its-sales](bugs/group-added-during-a-switch-is-written-off-with-its-sales.md) |
+| SIGHUP ended a gateway without a word | [hang-up-ends-a-gateway](bugs/hang-up-ends-a-gateway.md) |
+| Holds ran out on a standby, where nobody may pay | [holds-run-out-on-a-standby](bugs/holds-run-out-on-a-standby.md) |
+| HTTP/1.0 requests got chunks and interim answers | [http-1-0-framing](bugs/http-1-0-framing.md) |
+| Holds aged while a majority's disks hung | [hung-disks-age-holds](bugs/hung-disks-age-holds.md) |
+| Replicas with hung disks were called ready | [hung-disks-called-ready](bugs/hung-disks-called-ready.md) |
+| A creation that was cut short kept its name for good | [interrupted-creation-keeps-its-name](bugs/interrupted-creation-keeps-its-name.md) |
+| An interrupted `verify-backup` left payloads in the temporary folder | [interrupted-verification-leaves-payloads](bugs/interrupted-verification-leaves-payloads.md) |
+| One invalid manifest took a replica to 590 MiB | [invalid-manifest-takes-590-mib](bugs/invalid-manifest-takes-590-mib.md) |
+| A JSON manifest sold look-alike seats twice | [json-sells-look-alike-seats](bugs/json-sells-look-alike-seats.md) |
+| A leader vanished from `status` while many copies were kept for a backup | [kept-copies-overflow-the-status](bugs/kept-copies-overflow-the-status.md) |
+| An ID without a draw ran twice across the switch from format 3 | [key-without-a-draw-runs-twice](bugs/key-without-a-draw-runs-twice.md) |
+| Writes whose answers passed 16 MiB together were never answered | [large-answers-of-writes-never-arrive](bugs/large-answers-of-writes-never-arrive.md) |
+| Large reads escaped shedding, and went before purchases | [large-reads-escape-shedding](bugs/large-reads-escape-shedding.md) |
+| A last-seat column was dropped beside a count | [last-seat-column-is-dropped](bugs/last-seat-column-is-dropped.md) |
+| A leader's planned restart stalled a snapshot for 8 s | [leaders-planned-restart-stalls-a-snapshot](bugs/leaders-planned-restart-stalls-a-snapshot.md) |
+| A learner could forget a voter's stay | [learner-drops-a-voters-stay](bugs/learner-drops-a-voters-stay.md) |
+| The library could not go into a shared object | [library-is-not-position-independent](bugs/library-is-not-position-independent.md) |
+| The library took labels that are not UTF-8 | [library-takes-labels-that-are-not-utf-8](bugs/library-takes-labels-that-are-not-utf-8.md) |
+| The line counter became the seat, beside `Seat ID` | [line-counter-beside-seat-id](bugs/line-counter-beside-seat-id.md) |
+| A rebuild behind a very slow link can flood that link and start again | [long-queue-passes-for-distance-in-a-rebuild](bugs/long-queue-passes-for-distance-in-a-rebuild.md) |
+| After an amendment, every reader fetched the whole manifest | [manifest-readers-each-fetch-it](bugs/manifest-readers-each-fetch-it.md) |
+| Queries with thousands of parameters passed the bound on memory | [many-parameters-pass-the-memory-bound](bugs/many-parameters-pass-the-memory-bound.md) |
+| A replica's metrics failed `promtool check metrics` | [metrics-with-abbreviated-units](bugs/metrics-with-abbreviated-units.md) |
+| Missing seats were taken for a side | [missing-seats-are-taken-for-a-side](bugs/missing-seats-are-taken-for-a-side.md) |
+| A flag without its value swallowed the next flag | [missing-value-swallows-a-flag](bugs/missing-value-swallows-a-flag.md) |
+| A move read all erased payloads again for every piece | [move-rereads-erased-payloads](bugs/move-rereads-erased-payloads.md) |
+| A move that fell behind neither ended nor failed | [move-that-falls-behind-never-ends](bugs/move-that-falls-behind-never-ends.md) |
+| A move after a restore leapt an event's numbers a day ahead | [move-to-a-spare-leaps-a-day](bugs/move-to-a-spare-leaps-a-day.md) |
+| A move without `vacate` sold a seat twice | [move-without-vacate-sells-twice](bugs/move-without-vacate-sells-twice.md) |
+| The balancer ignored moved events after log time stepped back | [moved-events-rest-after-a-step-back](bugs/moved-events-rest-after-a-step-back.md) |
+| A group of containers never sold again once they were made anew | [new-containers-never-sell-again](bugs/new-containers-never-sell-again.md) |
+| No backup could be taken through a link with a short queue | [no-backup-through-a-short-queue](bugs/no-backup-through-a-short-queue.md) |
+| A replica whose data is in an image's layer could not rejoin | [no-rejoin-on-an-overlay](bugs/no-rejoin-on-an-overlay.md) |
+| Two copies that were left behind witness for each other | [old-copies-witness-for-each-other](bugs/old-copies-witness-for-each-other.md) |
+| Old hosts kept a moved minority from rejoining | [old-hosts-hide-a-moved-minority](bugs/old-hosts-hide-a-moved-minority.md) |
+| Old hosts took away the proofs of a moved majority | [old-hosts-outbid-a-moved-replica](bugs/old-hosts-outbid-a-moved-replica.md) |
+| Events of earlier releases keep their false pairs | [older-events-keep-false-pairs](bugs/older-events-keep-false-pairs.md) |
+| A gateway with an older cluster file refused a repeated creation | [older-file-refuses-a-repeated-creation](bugs/older-file-refuses-a-repeated-creation.md) |
+| One clock or one reckoning decided the time of a bare majority | [one-clock-decides-the-time](bugs/one-clock-decides-the-time.md) |
+| An order number under a reused name read another buyer's order | [order-number-reads-anothers-order](bugs/order-number-reads-anothers-order.md) |
+| Ordinary files were refused by the new rules | [ordinary-columns-are-refused](bugs/ordinary-columns-are-refused.md) |
+| Ordinary files were refused for a wrong reason | [ordinary-files-are-refused](bugs/ordinary-files-are-refused.md) |
+| Seats in other digits were pairs across sides and gaps | [other-digits-pair-across-gaps](bugs/other-digits-pair-across-gaps.md) |
+| Another file passes as a retry | [other-file-passes-as-a-retry](bugs/other-file-passes-as-a-retry.md) |
+| An outage that followed a hiccup shed a light load | [outage-after-a-hiccup-sheds](bugs/outage-after-a-hiccup-sheds.md) |
+| `replace` handed out a file with a dead address | [outdated-file-is-handed-out](bugs/outdated-file-is-handed-out.md) |
+| `status` missed an outdated file when the new machine led | [outdated-file-unseen-when-the-new-machine-leads](bugs/outdated-file-unseen-when-the-new-machine-leads.md) |
+| An overloaded disk causes silences and elections (open) | [overloaded-disk-falls-silent](bugs/overloaded-disk-falls-silent.md) |
+| After Back, the page told a clerk not to charge for a sale | [page-after-back-disowns-a-sale](bugs/page-after-back-disowns-a-sale.md) |
+| The page counted a hold down to nothing in an outage | [page-counts-down-in-an-outage](bugs/page-counts-down-in-an-outage.md) |
+| The page hid lines, messages and a limit | [page-hides-lines-and-messages](bugs/page-hides-lines-and-messages.md) |
+| The page's messages outlived their facts | [page-messages-outlive-their-facts](bugs/page-messages-outlive-their-facts.md) |
+| A heading in pence sold at a hundred times the price | [pence-heading-sells-at-a-hundred-times](bugs/pence-heading-sells-at-a-hundred-times.md) |
+| A pool grew although its file misstated the channels | [pool-grows-with-misstated-channels](bugs/pool-grows-with-misstated-channels.md) |
+| Positions fell at a rename, and in a restored cluster's list of events | [positions-fall-at-a-rename](bugs/positions-fall-at-a-rename.md) |
+| A proof from before the switch sold a seat twice after it | [proof-from-before-the-switch](bugs/proof-from-before-the-switch.md) |
+| A proof under another name proved an old disk | [proof-under-another-name](bugs/proof-under-another-name.md) |
+| A range beside a quantity invented seats | [range-beside-a-quantity-invents-seats](bugs/range-beside-a-quantity-invents-seats.md) |
+| A dead leader's recorded heartbeats kept a group from electing | [recordings-keep-a-dead-leader](bugs/recordings-keep-a-dead-leader.md) |
+| Recorded datagrams reopened a closed sale | [recordings-reopen-a-closed-sale](bugs/recordings-reopen-a-closed-sale.md) |
+| A refused write took effect after its group retired | [refusal-is-lost-when-its-group-retires](bugs/refusal-is-lost-when-its-group-retires.md) |
+| A refusal was called unknown under a cached name | [refusal-under-a-cached-name-is-unknown](bugs/refusal-under-a-cached-name-is-unknown.md) |
+| A slow upload never heard its refusal | [refused-upload-breaks-the-pipe](bugs/refused-upload-breaks-the-pipe.md) |
+| Writes to events that do not exist swelled every later start | [refused-writes-swell-every-start](bugs/refused-writes-swell-every-start.md) |
+| Thin clients sent calls twice on long paths | [relayed-calls-are-sent-twice](bugs/relayed-calls-are-sent-twice.md) |
+| Releases disowned each other's imports | [releases-disown-each-others-imports](bugs/releases-disown-each-others-imports.md) |
+| Remarks that changed a column's meaning passed | [remarks-change-a-column](bugs/remarks-change-a-column.md) |
+| Renaming an archived event exited with "unknown" | [renaming-an-archived-event-is-unknown](bugs/renaming-an-archived-event-is-unknown.md) |
+| Renumbering as documented cut a replica off | [renumbering-cuts-a-replica-off](bugs/renumbering-cuts-a-replica-off.md) |
+| `replace` takes a live vote just as two others die | [replace-just-as-two-others-die](bugs/replace-just-as-two-others-die.md) |
+| `replace` took away a witness of a replica that was catching up | [replace-takes-away-a-witness](bugs/replace-takes-away-a-witness.md) |
+| Replaced machines returned with a lost sale, and the group sold on | [replaced-holder-is-not-compared](bugs/replaced-holder-is-not-compared.md) |
+| Each boot of a replaced machine cost an election | [replaced-machine-deposes-the-leader](bugs/replaced-machine-deposes-the-leader.md) |
+| A read that was run again went by the newest format | [reread-goes-by-the-newest-format](bugs/reread-goes-by-the-newest-format.md) |
+| A target that restarted in mid-copy ran an old request again | [restart-in-mid-copy-forgets-old-keys](bugs/restart-in-mid-copy-forgets-old-keys.md) |
+| A diverged replica stopped warning its peers after a restart | [restarted-replica-stops-warning](bugs/restarted-replica-stops-warning.md) |
+| A replica that restarted often kept the space of archived events | [restarts-keep-archived-events-space](bugs/restarts-keep-archived-events-space.md) |
+| A restore that was deployed again overwrote rejoined replicas | [restore-deployed-over-a-rejoined-replica](bugs/restore-deployed-over-a-rejoined-replica.md) |
+| A sale that a restored leader lost stayed silent when its holders returned | [restored-leader-keeps-its-era](bugs/restored-leader-keeps-its-era.md) |
+| A restored local cluster needed 16 times the disk | [restored-local-cluster-fills-the-disk](bugs/restored-local-cluster-fills-the-disk.md) |
+| The clock of the host that ran `restore` ended holds and lowered numbers | [restoring-clock-decides](bugs/restoring-clock-decides.md) |
+| An EventSource that reconnected in an outage stopped for good | [resumed-stream-is-given-up](bugs/resumed-stream-is-given-up.md) |
+| A retirement deleted a group that had just given a backup its lease | [retirement-ignores-a-late-lease](bugs/retirement-ignores-a-late-lease.md) |
+| Retries of old keys stop other sales while the disk is read (open) | [retries-of-old-keys-stop-other-sales](bugs/retries-of-old-keys-stop-other-sales.md) |
+| A retried addition was "not done", because its bytes had changed | [retry-is-known-by-packed-bytes](bugs/retry-is-known-by-packed-bytes.md) |
+| A test passed although a replica had aborted | [rigs-restart-a-crashed-replica](bugs/rigs-restart-a-crashed-replica.md) |
+| Seats sold that a column ruled out | [ruled-out-seats-sell](bugs/ruled-out-seats-sell.md) |
+| A `run` column paired seats with others between them | [run-column-pairs-distant-seats](bugs/run-column-pairs-distant-seats.md) |
+| A section's total went on sale | [section-totals-go-on-sale](bugs/section-totals-go-on-sale.md) |
+| `set-aside Presale` makes a second channel beside `presale` | [set-aside-makes-a-look-alike-channel](bugs/set-aside-makes-a-look-alike-channel.md) |
+| The set-aside copy of lost sales could not be listed | [set-aside-sales-cannot-be-listed](bugs/set-aside-sales-cannot-be-listed.md) |
+| A client that had begun to shed went on without a leader | [shedding-goes-on-without-a-leader](bugs/shedding-goes-on-without-a-leader.md) |
+| Opposite sides were a pair when the row had any other seat | [sides-pair-beside-other-seats](bugs/sides-pair-beside-other-seats.md) |
+| Calls for a silent group locked out the other groups' buyers | [silent-group-fills-the-gateway](bugs/silent-group-fills-the-gateway.md) |
+| A slewed clock passed for a queue | [slewed-clock-passes-for-a-queue](bugs/slewed-clock-passes-for-a-queue.md) |
+| Slow syncs starved a gateway among thin clients | [slow-syncs-starve-a-gateway](bugs/slow-syncs-starve-a-gateway.md) |
+| A small read outlived its timeout behind large answers | [small-read-outlives-its-timeout](bugs/small-read-outlives-its-timeout.md) |
+| Small wrong details in answers | [small-wrong-details](bugs/small-wrong-details.md) |
+| A split size and another currency were misread | [split-size-and-other-currency](bugs/split-size-and-other-currency.md) |
+| Stalled TLS handshakes locked buyers out | [stalled-handshakes-hide-behind-buyers](bugs/stalled-handshakes-hide-behind-buyers.md) |
+| Stalled readers took a gateway to three times its memory | [stalled-readers-keep-old-manifests](bugs/stalled-readers-keep-old-manifests.md) |
+| A hold of standing places with an empty list of seats was refused | [standing-hold-with-empty-seats](bugs/standing-hold-with-empty-seats.md) |
+| A static client crashed or hung its program at exit | [static-client-crashes-at-exit](bugs/static-client-crashes-at-exit.md) |
+| A stream was silent for as long as revisions kept coming | [stream-chases-revisions](bugs/stream-chases-revisions.md) |
+| `/livez` called a stuck start live | [stuck-start-called-live](bugs/stuck-start-called-live.md) |
+| `upgrade finish` enrolled a waiting group, which could then never be written off | [switch-enrols-a-waiting-group](bugs/switch-enrols-a-waiting-group.md) |
+| The packaged unit could not take `--marks` | [the-unit-cannot-take-marks](bugs/the-unit-cannot-take-marks.md) |
+| Three tests failed CI by chance | [three-tests-failed-by-chance](bugs/three-tests-failed-by-chance.md) |
+| One damaged replica stopped the sound ones in turn | [tie-stops-the-sound-replica](bugs/tie-stops-the-sound-replica.md) |
+| A pool of 2,000 TLS connections lost half of them | [tls-pool-is-half-cut-off](bugs/tls-pool-is-half-cut-off.md) |
+| Four replicas sell nothing after a power cut, if two clocks are 2 s off | [two-clocks-against-two](bugs/two-clocks-against-two.md) |
+| Two local clusters could get the same ports | [two-local-clusters-get-the-same-ports](bugs/two-local-clusters-get-the-same-ports.md) |
+| Two scripts of the simulator depended on their seeds | [two-scripts-depended-on-their-seeds](bugs/two-scripts-depended-on-their-seeds.md) |
+| Unchecked bytes could be installed as checked | [unchecked-bytes-are-installed](bugs/unchecked-bytes-are-installed.md) |
+| An unreadable `/dev/vmclock0` was ignored in silence | [unreadable-vmclock-is-silent](bugs/unreadable-vmclock-is-silent.md) |
+| A vouch overruled stays that began after it | [unused-vouch-overrules-a-stay](bugs/unused-vouch-overrules-a-stay.md) |
+| Vacated copies sold a sold seat again | [vacated-copies-still-start](bugs/vacated-copies-still-start.md) |
+| `TESSERA_CONFIG` overruled `--config` | [variable-beats-flag](bugs/variable-beats-flag.md) |
+| Viewers locked buyers out of a gateway | [viewers-lock-buyers-out](bugs/viewers-lock-buyers-out.md) |
+| A mark from an earlier stay made `vouch` take a cut copy | [vouch-believes-a-stale-mark](bugs/vouch-believes-a-stale-mark.md) |
+| `vouch` swapped a voter's files for a lost history | [vouch-brings-back-a-lost-history](bugs/vouch-brings-back-a-lost-history.md) |
+| `vouch` missed a lost or cut file after `log_bytes` changed | [vouch-counts-files-by-todays-budget](bugs/vouch-counts-files-by-todays-budget.md) |
+| `vouch` counted voters that could not elect a leader | [vouch-counts-voters-that-cannot-elect](bugs/vouch-counts-voters-that-cannot-elect.md) |
+| `vouch` brought back files that the leader had shown to be short | [vouch-forgets-that-files-were-short](bugs/vouch-forgets-that-files-were-short.md) |
+| `vouch` in a container reported a success that had no effect | [vouch-in-a-container-has-no-effect](bugs/vouch-in-a-container-has-no-effect.md) |
+| `vouch` passed while the original led the group | [vouch-passes-while-the-original-leads](bugs/vouch-passes-while-the-original-leads.md) |
+| `vouch` said that a withdrawn vote would count | [vouch-promises-a-withdrawn-vote](bugs/vouch-promises-a-withdrawn-vote.md) |
+| `vouch` takes a second copy that broke off early | [vouch-takes-a-broken-off-second-copy](bugs/vouch-takes-a-broken-off-second-copy.md) |
+| `vouch` took a log that ends in zeros | [vouch-takes-a-log-that-ends-in-zeros](bugs/vouch-takes-a-log-that-ends-in-zeros.md) |
+| A call that waited for the client's thread ran twice in a copied process | [waiting-call-runs-twice-in-a-copied-client](bugs/waiting-call-runs-twice-in-a-copied-client.md) |
+| A waiting founder never joined the group that had begun | [waiting-founder-never-joins](bugs/waiting-founder-never-joins.md) |
+| A written-off group of format 3 sells on (open) | [written-off-group-of-format-3-sells-on](bugs/written-off-group-of-format-3-sells-on.md) |

@@ -235,3 +235,29 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | `FarSiteMisses` searches for its miss | See [reads-from-the-disk](reads-from-the-disk.md#a-test-that-was-replaced) |
 | The simulated operator also counts a volume from before a rejoin as a lost voter | Seeds 6002752 and 6004902 with `--rollbacks --host-changes --spills` made no progress. In both, one disk was damaged, another went back to an earlier incarnation, and a third replica had rebooted. It then has two witnesses, and must wait for `vouch`. The operator already vouched after any other loss of two voters. No check has changed |
 | `Lifecycle.ALateAnswerShowsTheMomentOfItsRead` restarts before it reads | A recent payload is now answered at once. The assertions about the late answer are the same |
+
+## The changes for 0.4.0
+
+Three outside testers (models) read the tests that others had changed. They judged all as strict or stricter, but for these:
+
+| Change | Verdict | Since |
+|---|---|---|
+| The test of a trusted install no longer showed that an install ends the trust | Weaker | Mended |
+| The test of the largest manifest dropped a premise | Slightly weaker | Mended |
+| `@known_issue` only reports a pass | Weaker | Kept, so that chance cannot fail CI |
+| `PlantedBugs.StaleProofCounts` searches 3,000 seeds, not 300 | Weaker. The fault should be made likelier | Open |
+| The simulated operator vouches again whenever a vouch is overturned | Weaker | Open |
+| `FollowsAChangedBudget` has a second round, and `Unproven` leaves out stays | Weaker | Open |
+| Seven files of totals now say `more`, and `1 2 4 6` pairs 1 and 2 | Weaker, with the new rules | Kept |
+| The write-off of a closed group has no scenario, and two scenarios lost their data of 0.2.0 | Weaker | Open |
+| Half of the upgrade's seeds, and its scripts, begin in format 4 and not 3 | Covers less | Open |
+
+These came later. A model that did not write them read the first two, and nobody has read the rest.
+
+| Change | Verdict |
+|---|---|
+| `FarSiteMisses` searches 8 seeds, and only reports a search in vain | Weaker: it no longer proves known issue 5 |
+| `Rebuilds.WithNoRoomToSpill` takes repeated fetches as well as repeated installs | It accepts more runs, but now also forbids a spilled entry |
+| `HoldTime.PassesInAGroupWhoseCommitsTakeSeconds` allows for measured spans without a commit, and the oracle believes a leader's flag on a short gap | Looser, by its author |
+| `Clocks.TwoThatAreSecondsOff`, `AgreementTest.ADifferenceCounts` and `Answers.ThatAParcelHadNoRoomFor` asserted bugs, and were turned round | Unread |
+| `Printing.UsersTextStaysText` expects a bad byte to be spelled out | Unread |

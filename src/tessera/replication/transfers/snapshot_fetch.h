@@ -53,13 +53,13 @@ class SnapshotFetch {
   Run source_run_;
   Incarnation source_life_;
   bool checked_;
+  // A leader that stops hands over first, so its last chunks may come in the next term.
+  bool source_has_led_ = false;
   Instant began_;
   Instant patience_ends_ = Instant::min();
   // When the last chunk came.
   Instant gave_;
   Term term_{};
-  // A leader that stops hands over first, so its last chunks may come in the next term.
-  bool source_has_led_ = false;
 
   uint64_t round_;
   std::optional<Snapshot> snapshot_;
