@@ -29,7 +29,7 @@ No tester has tried the fixes to clocks, shedding, stalls, the library's lifetim
 |---|---|
 | `votes-known-L5` | It requires the very sale that the fix prevents |
 | `hosts-7` | It moves two of three replicas and starts only those, which now takes `--vacated`. With that flag it holds |
-| `upgrade-1` | It vouches for a log of 0.2.0 without its mark, which now takes `--accept-loss`. With that flag and `--vacated` it still could not tell, which was not traced. It held at 27934403 |
+| `upgrade-1` | It vouches for a log of 0.2.0 without its mark, which now takes `--accept-loss`. With that flag and `--vacated` the replicas of 0.2.0 then sold nothing, which was not traced. It held at 27934403 |
 | `upgrade-4` | It needs the replicas' code for a gateway of 0.2.0, which is gone. Retries of refused additions get 422 and 500 |
 | `backup-3` | Its second check compares positions of two groups' logs |
 

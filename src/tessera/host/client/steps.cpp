@@ -64,8 +64,9 @@ class Amending : public Sequence<Amending> {
   }
 
   void on_noted(Reply&& reply) {
-    // The catalogue's position has no place among the event's.
-    if (reply.cause == Cause::kAnswered) reply.stamp = amended_.stamp;
+    // The catalogue's position has no place among the event's. A refusal keeps it, since d131133
+    // asked the catalogue first, and then stored nothing in the event.
+    if (reply.outcome == Outcome::kDone) reply.stamp = amended_.stamp;
     finish(std::move(reply.outcome == Outcome::kDone && !amendment_.name ? amended_ : reply));
   }
 

@@ -163,7 +163,11 @@ Progress SegmentWriter::sync() {
   unsynced_ = false;
   // Not earlier, or a kill could leave no end block. Not later, or a copy without the new segment
   // would pass for whole while it lacks what has been reported.
-  if (const auto outdated = std::exchange(outdated_end_, {})) erase(*outdated);
+  // A copy sees it without a sync, which would hold up the log. A start erases it again.
+  if (const auto outdated = std::exchange(outdated_end_, {})) {
+    disk_.open(folder_ / outdated->file)
+        ->write(outdated->offset, make_filler(1, layout_.block_bytes).span());
+  }
   return written_;
 }
 
