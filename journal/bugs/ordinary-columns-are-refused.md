@@ -7,6 +7,7 @@ An outside tester (a model) found it while trying the fixes for 0.4.0.
 **Cause.** Any row with a word for a name could be a total, and any cell with a digit a price.
 
 **Fix.** A row that is named for its position is a row, and a cell that begins with a letter and is no amount is no price. 
-**Two cases are open.** A section of one numbered row is refused if another section has as many seats, since a line of sums looks the same (`ALoneNumberedRowAsLongAsASection`). An event whose own file has a second price, such as `Child price`, must lose that column before an addition.
+An addition may keep a second price, such as `Child price`, on the rows and pools that the event already sells at the first.
+A section of one numbered row stays refused if another section has as many seats, since a line of sums looks the same. The manual and the message say how to write it.
 
-**Test.** `manifest.Totals.ANamedRowMayBeAsLongAsABox` and `Rivals.ANameOrAColourIsNoPrice`.
+**Test.** `manifest.Totals.ANamedRowMayBeAsLongAsABox` and `Rivals.ANameOrAColourIsNoPrice`, `AnEventTakesItsOwnFileWithASecondPrice`.

@@ -1,11 +1,11 @@
-# `set-aside Presale` makes a second channel beside `presale`
+# `set-aside Presale` made a second channel beside `presale`
 
 A developer (a model) noted this while mending imports.
 
 **How it showed.** Seats were set aside under both spellings. After `open-channel gala presale`, those of `Presale` stayed off sale.
 
-**Cause.** `set-aside` takes any name that differs in a byte for a new channel.
+**Cause.** `set-aside` took any name that differs in a byte for a new channel.
 
-**Fix.** None: this is open. Run `open-channel` for the other spelling too.
+**Fix.** From format 5, a new channel whose name looks like another's gets `unknown_channel`, by the rule that additions already used. Taking it for the existing channel was rejected: holds name a channel by its exact bytes, so a shop with that spelling would still find none.
 
-**Test.** `scenarios.channel_names.set_aside_makes_no_channel_that_differs_only_in_case`, which is expected to fail.
+**Test.** `scenarios.channel_names.set_aside_makes_no_channel_that_differs_only_in_case`.

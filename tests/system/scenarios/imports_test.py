@@ -70,13 +70,42 @@ def test_a_read_that_is_run_again_keeps_to_its_groups_format():
         promise(status == 201 or answer["outcome"] == "unknown", answer)
 
 
-@scenario.known_issue
 def test_a_file_in_another_currency_is_no_retry():
     web = Cluster.up(replicas=1).gateway()
-    statuses = [web("POST", "/v1/imports?name=gala", f"section,row,seat,price ({code})\nS,A,1,10",
-                    "key")[0] for code in ("EUR", "USD")]
-    assert statuses[0] == 201
-    promise(statuses[1] != 201, "it was called done")
+
+    def create(heading, price, key):
+        return web("POST", "/v1/imports?name=gala", f"section,row,seat,{heading}\nS,A,1,{price}", key)
+
+    first = create("price (EUR)", "10", "key")
+    assert first[0] == 201, first
+    for key in ("key", "another key", None):
+        for heading, price in (("price (USD)", "10"), ("price", "CHF 10")):
+            status, answer = create(heading, price, key)
+            promise((status, answer.get("outcome")) == (409, "not_done"), (key, heading, answer))
+    promise(create("price (EUR)", "10.00", "key") == first, "the same file, saved again")
+
+
+def test_a_file_with_other_runs_is_no_retry():
+    web = Cluster.up(replicas=1).gateway()
+    venue = "section,row,seat,run,price\nS,A,1,,10\n"
+    # Release 0.3.0 reads these two alike.
+    files = [venue + f"Box,A,Anna,{run},10\nBox,A,Bert,{run},10\n" for run in ("", "x")]
+    for name, (one, other) in (("parted", files), ("joined", reversed(files))):
+        create = f"/v1/imports?name={name}"
+        first = web("POST", create, one, name)
+        assert first[0] == 201, first
+        for key in (name, f"{name}-again", None):
+            answer = web("POST", create, other, key)
+            promise((answer[0], answer[1].get("outcome")) == (409, "not_done"), (key, answer))
+        promise(web("POST", create, one, name) == first, name)
+
+        assert web("POST", f"/v1/imports?name=more-{name}", venue)[0] == 201
+        add = f"/v1/events/more-{name}/imports"
+        first = web("POST", add, one, "key")
+        assert first[1]["added_seats"] == 2, first
+        answer = web("POST", add, other, "key")
+        promise(answer[1].get("code") == "id_reused", answer)
+        promise(web("POST", add, one, "key") == first, name)
 
 
 if __name__ == "__main__":

@@ -64,6 +64,8 @@ TEST_F(Origins, AKeyFromBeforeTheSwitchKeepsItsAnswer) {
   ASSERT_EQ(std::get<Amended>(first).seats, 4U);
   format = kOriginFormat;
   EXPECT_EQ(keyed(kKey, AddSeats{pack(rows(2))}), first);
+  EXPECT_EQ(keyed(kKey, AddSeats{.packed_manifest = pack(rows(2)), .origin = file("a", rows(2))}),
+            first);
   EXPECT_EQ(keyed(kKey, AddSeats{pack(rows(3))}), reused);
 }
 

@@ -201,9 +201,10 @@ TEST(Totals, ANamedRowMayBeAsLongAsABox) {
   EXPECT_EQ(problems("Section,Row,From,To\nBox,A,1,4\nBox,B,1,4\nBalcony,Front,1,8"), "");
 }
 
-// A known issue: it is a real row.
-TEST(Totals, ALoneNumberedRowAsLongAsASectionIsExpectedToBeRefused) {
+// It may be a real row, but a line of sums looks the same.
+TEST(Totals, ALoneNumberedRowAsLongAsASectionNeedsALineForEachSeat) {
   EXPECT_SAYS("Section,Row,From,To\nBox,A,1,4\nBox,B,1,4\nGallery,5,1,8", "looks like a total");
+  EXPECT_EQ(problems("Section,Row,Seat\nBox,A,1\nBox,B,1\nGallery,5,1\nGallery,5,2"), "");
 }
 
 TEST(Rivals, NoSeatSellsThatAColumnRulesOut) {
@@ -216,6 +217,21 @@ TEST(Rivals, NoSeatSellsThatAColumnRulesOut) {
   }
   EXPECT_SAYS("Section,Row,Seat (odd),Quantity\nS,A,1,5", "every other seat");
   EXPECT_EQ(runs_of("Section,Row,From,To,Odd only,Numbering\nS,A,1,3,no,consecutive"), "1 2 3");
+}
+
+TEST(Rivals, AnEventTakesItsOwnFileWithASecondPrice) {
+  const std::string lines = "\nS,A,1,,40.00,20\nFloor,,,9,30.00,15\n";
+  const api::Manifest event =
+      import_csv("Section,Row,Seat,Capacity,Price,Note" + lines, {}).manifest;
+  const auto doubts = [&](const std::string& more) {
+    return import_csv("Section,Row,Seat,Capacity,Price,Child price" + lines + more,
+                      options_for_adding_to(event))
+        .problems.size();
+  };
+  EXPECT_EQ(doubts(""), 0U);
+  EXPECT_EQ(doubts("S,A,2,,40.00,20"), 0U);
+  EXPECT_EQ(doubts("S,A,2,,50.00,20"), 1U);
+  EXPECT_EQ(doubts("S,B,1,,40.00,20"), 1U);
 }
 
 TEST(Rivals, ANameOrAColourIsNoPrice) {

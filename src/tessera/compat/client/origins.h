@@ -12,10 +12,14 @@ inline api::Command asking_about_origins(api::Revision of_event) {
 }
 inline api::Command asking_about_origins() { return api::ListEvents{0, 1, true}; }
 
-// Whether to state it all the same, so that a group refuses the command until its switch. Release
-// 0.3.0 reads this file otherwise, and would call a retry that had been done "not done".
-inline bool needs_its_origin(const api::Origin& origin, Digest reading) {
-  return origin != api::Origin{} && origin.previous_reading != reading;
+// For the tries of one addition, if the group does not take origins. Where 0.3.0 reads the file
+// otherwise, it would call a retry that had been done "not done". So a try that states its origin
+// then goes first, and the group refuses a new key until its switch.
+inline void drop_origins(std::vector<api::AddSeats>& tries, bool has_key) {
+  const api::Origin origin = tries.front().origin;
+  for (api::AddSeats& command : tries) command.origin = {};
+  if (has_key && origin.is_read_otherwise)
+    tries.insert(tries.begin(), tries.front())->origin = origin;
 }
 
 }  // namespace tessera::client

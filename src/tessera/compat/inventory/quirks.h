@@ -23,6 +23,8 @@ constexpr Quirk kEmptyChannelIsMade{2};
 constexpr Quirk kUnlistedPlacesPass{3};
 // A manifest in which a pool grows may lower a channel's share of it, or leave that out.
 constexpr Quirk kLowerSharesPass{4};
+// A new channel's name may differ from another's only in its spelling.
+constexpr Quirk kLookAlikeChannelIsMade{4};
 // A change of a channel uses up as much of an event's revisions as an amendment.
 constexpr Quirk kEveryRevisionWeighs{4};
 

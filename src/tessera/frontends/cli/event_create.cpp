@@ -124,14 +124,13 @@ client::Reply send_addition(SaleSession& session, const json::Proposal& proposal
   std::vector<api::AddSeats> commands =
       proposal.commands_for(readings_to_send(import, event, session.has_key()), import.origin);
   if (commands.empty()) refuse_if_any(session, import.problems, event.revision() > 0);
-  if (!session.has_key() ||
-      !client::needs_its_origin(import.origin, manifest_digest(import.manifest))) {
+  if (import.origin != api::Origin{}) {
     const client::Reply asked =
         session.client().call({.event = session.event(),
                                .command = client::asking_about_origins(event.revision()),
                                .timeout = session.timeout()});
     if (!asked.result) return session.operation().after_look_up(asked);
-    if (asked.outcome != client::Outcome::kDone) commands.front().origin = {};
+    if (asked.outcome != client::Outcome::kDone) client::drop_origins(commands, session.has_key());
   }
   client::Reply reply;
   for (api::AddSeats& command : commands) {

@@ -176,7 +176,6 @@ struct Addition {
   std::vector<api::AddSeats> commands;  // As in manifest::readings_to_send.
   std::string problems;
   bool may_be_done = false;
-  bool needs_origin = false;
 };
 
 std::variant<Addition, http::Response> prepare_addition(const Call& call, Draft draft) {
@@ -190,10 +189,9 @@ std::variant<Addition, http::Response> prepare_addition(const Call& call, Draft 
   api::Difference difference = compare::difference(event.index, wanted, proposal.listing);
   proposal.check_confirmation(event.index.manifest(), wanted, difference.problems);
   if (!proposal.dry_run) {
-    return Addition{
-        proposal.commands_for(std::move(readings), draft.import.origin),
-        absl::StrJoin(difference.problems, "; "), manifest::may_have_added(event.index, wanted),
-        call.key && client::needs_its_origin(draft.import.origin, manifest_digest(wanted))};
+    return Addition{proposal.commands_for(std::move(readings), draft.import.origin),
+                    absl::StrJoin(difference.problems, "; "),
+                    manifest::may_have_added(event.index, wanted)};
   }
   json::Object body{{"event", json::event_text(event.id)}};
   for (const std::string& problem : difference.problems)
@@ -225,14 +223,15 @@ void send_addition(const SharedCall& call, Addition addition) {
 }
 
 void start_addition(const SharedCall& call, Addition addition) {
-  if (addition.needs_origin || addition.commands.front().origin == api::Origin{})
+  if (addition.commands.front().origin == api::Origin{})
     return send_addition(call, std::move(addition));
   const Event& event = *call->event;
   call->services.operators->submit(
       {.event = event.id, .command = client::asking_about_origins(event.index.revision())},
       [call, addition = std::move(addition)](client::Reply&& asked) mutable {
         if (!asked.result) return answer_look_up(call, asked);
-        if (asked.outcome != client::Outcome::kDone) addition.commands.front().origin = {};
+        if (asked.outcome != client::Outcome::kDone)
+          client::drop_origins(addition.commands, call->key.has_value());
         send_addition(call, std::move(addition));
       });
 }

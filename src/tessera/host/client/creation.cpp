@@ -62,7 +62,7 @@ void create(Submitter& client, PackedEvent packed, Callback done) {
     reserve(client, *event, event->id, with_older_reservations(client, event, on_reserved));
   };
   const api::ReserveEvent& first = event->reserve;
-  if (first.origin == api::Origin{} || (event->id && needs_its_origin(first.origin, first.digest)))
+  if (first.origin == api::Origin{} || (event->id && first.origin.is_read_otherwise))
     return start();
   client.submit({.command = asking_about_origins(), .timeout = event->timeout},
                 [event, start, on_reserved](Reply&& reply) {

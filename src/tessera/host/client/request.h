@@ -35,7 +35,7 @@ struct NewEvent {
   std::string name;
   api::Manifest manifest;
   uint64_t expected_demand = 0;
-  std::optional<GroupId> group;        // Absent: placed by expected demand.
+  std::optional<GroupId> group;        // Absent: by its demand, or by the fewest events.
   Duration timeout = kDefaultTimeout;  // For each of the two steps.
   // For the first step, whose ID and stamp the reply has.
   std::optional<RequestId> id;
@@ -77,13 +77,13 @@ RequestId id_in_catalogue(api::EventId event, RequestId id);
 
 enum class Outcome : uint8_t {
   kDone,
-  kNotDone,  // Certainly not: it was refused, or its ID never left this process.
+  kNotDone,  // Certainly not: it was refused, or the client made its ID and never sent it.
   kUnknown,  // Retry with the same ID to find out.
 };
 
 enum class Cause : uint8_t {
   kAnswered,
-  kRejected,  // By this client, at once: too large, malformed, or for a group that doesn't exist.
+  kRejected,  // By this client, at once: too large, malformed, or to a group that it lacks.
   kShed,      // The group is past its capacity. Back off before a retry.
   kTimedOut,
   kClosed,
@@ -118,7 +118,8 @@ struct Reply {
   }
 };
 
-// Called exactly once, and never from within submit. It may submit, and must not throw.
+// Called once, and never from within submit. It may submit, and must not throw. A close drops only
+// the calls that callbacks submit without end.
 using Callback = std::function<void(Reply&& reply)>;
 
 }  // namespace tessera::client

@@ -92,13 +92,27 @@ Digest manifest_digest(const Manifest& manifest) { return digest_of(content_of(m
 Checksum manifest_checksum(const Manifest& manifest) { return checksum_of(content_of(manifest)); }
 
 bool are_of_one_file(const Reading& one, const Reading& other) {
-  if (one.digest == other.digest) return true;
-  if (one.origin == Origin{}) return one.digest == other.origin.previous_reading;
-  if (other.origin == Origin{}) return other.digest == one.origin.previous_reading;
-  return one.origin.source == other.origin.source;
+  const bool are_files = one.origin != Origin{} && other.origin != Origin{};
+  if (are_files && one.origin.source == other.origin.source) return true;
+  if (!one.currency.empty() && !other.currency.empty() && one.currency != other.currency)
+    return false;
+  const auto stands_in = [](const Reading& reading) {
+    return reading.origin.is_read_otherwise && reading.digest == reading.origin.previous_reading;
+  };
+  if (are_files) return one.digest == other.digest && !stands_in(one) && !stands_in(other);
+  return one.digest == other.digest || one.digest == other.origin.previous_reading ||
+         other.digest == one.origin.previous_reading;
 }
 
-Origin origin_in(ByteView packed) { return notes_in(packed).origin; }
+Origin origin_of_older(const Manifest& reading, Origin origin) {
+  if (origin != Origin{}) origin.previous_reading = manifest_digest(reading);
+  return origin;
+}
+
+Reading reading_of(Digest digest, ByteView packed) {
+  Notes notes = notes_in(packed);
+  return {digest, notes.origin, std::move(notes.currency)};
+}
 
 Bytes pack(const Manifest& manifest, const Origin& origin) {
   Bytes plain = encode(kManifestVersion);

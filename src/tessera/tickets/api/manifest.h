@@ -72,8 +72,8 @@ struct Manifest {
   // It was stored without its decimals, so they may not be the currency's. Nothing may be turned
   // into major units or from them until an Amend has stated them.
   bool decimals_assumed = false;
-  // As its file named it: a code such as "eur", a sign, or nothing. Only the importer looks at it,
-  // and it is no part of the manifest's digest.
+  // As its file named it: a code such as "eur", a sign, or nothing. It is no part of the
+  // manifest's digest.
   std::string currency;
   bool operator==(const Manifest&) const = default;
 };
@@ -84,17 +84,24 @@ struct Origin {
   Digest source;  // Of the file's bytes and the caller's options. Zero if there was no file.
   // Of the manifest that 0.3.0 makes of that file, which is all that a program of 0.3.0 states.
   Digest previous_reading;
+  // This release makes another manifest of it, so that one may be what a different file says.
+  bool is_read_otherwise = false;
   bool operator==(const Origin&) const = default;
 };
 
 // From this log format on, a request is known by its origin or its manifest, and not by its bytes.
 constexpr uint8_t kOriginFormat = 5;
 
-// A manifest's digest, with its origin.
+// For a manifest that is sent in place of today's reading, because an earlier try may have had it.
+Origin origin_of_older(const Manifest& reading, Origin origin);
+
+// A manifest's digest, with what that leaves out.
 struct Reading {
   Digest digest;
   Origin origin;
+  std::string currency;
 };
+Reading reading_of(Digest digest, ByteView packed);
 // Whether they are equal, or are what two releases make of one file.
 bool are_of_one_file(const Reading& one, const Reading& other);
 
@@ -116,7 +123,6 @@ Checksum manifest_checksum(const Manifest& manifest);
 // The form that travels and is stored: a version byte and the encoding, compressed. The currency
 // and the origin follow in a skippable frame, which zstd passes over for earlier releases.
 Bytes pack(const Manifest& manifest, const Origin& origin = {});
-Origin origin_in(ByteView packed);
 // As the bytes state it. It is above any bound if they are damaged.
 uint64_t unpacked_size(ByteView packed);
 // Empty if the bytes are damaged or unpack to more than `most`, or if a list is longer than any

@@ -1,5 +1,6 @@
 #include "tessera/tickets/inventory/channels.h"
 
+#include "tessera/tickets/compare/likeness.h"
 #include "tessera/tickets/inventory/tables.h"
 
 namespace tessera::inventory {
@@ -23,6 +24,12 @@ const Channels::Channel* Channels::find(std::string_view name) const {
   if (name.empty()) return &kGeneral;
   const auto found = by_name_.find(name);
   return found == by_name_.end() ? nullptr : &found->second;
+}
+
+bool Channels::has_one_like(std::string_view name) const {
+  const std::string wanted = compare::likeness(name);
+  return std::ranges::any_of(
+      by_name_, [&](const auto& named) { return compare::likeness(named.first) == wanted; });
 }
 
 ChannelId Channels::unused_id() const {

@@ -25,6 +25,8 @@ class Channels {
   [[nodiscard]] const auto& by_name() const { return by_name_; }
   // An empty name finds the general sale. Null if there is none.
   [[nodiscard]] const Channel* find(std::string_view name) const;
+  // Whether a channel's name could be this one, spelt in another way.
+  [[nodiscard]] bool has_one_like(std::string_view name) const;
   // For a new channel. 0 if there are too many.
   [[nodiscard]] ChannelId unused_id() const;
   // By name, with all their places.

@@ -273,6 +273,9 @@ Result Correction::run(api::SetAside& command) {
   // So that a misspelt name makes no channel.
   if (known == nullptr && command.seats.empty() && in_areas.empty() && pools.empty())
     return Status::kUnknownChannel;
+  if (known == nullptr && !quirk::kLookAlikeChannelIsMade.in(format_) &&
+      state_.channels().has_one_like(command.channel))
+    return Status::kUnknownChannel;
   if (old.id == kGeneralSale || !may_change_channel()) return Status::kTooMany;
 
   added.seats =

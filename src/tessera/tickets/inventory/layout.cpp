@@ -75,8 +75,8 @@ Layout::Layout(const api::Manifest& manifest, ByteView packed_manifest)
 
 bool Layout::repeats(const Layout& first, uint8_t format) const {
   if (format < api::kOriginFormat) return digest == first.digest;
-  return api::are_of_one_file({digest, api::origin_in(packed)},
-                              {first.digest, api::origin_in(first.packed)});
+  return api::are_of_one_file(api::reading_of(digest, packed),
+                              api::reading_of(first.digest, first.packed));
 }
 
 bool Layout::has(const api::Places& places) const {

@@ -12,7 +12,7 @@ struct Proposal {
   api::Listing listing = api::Listing::kWholeVenue;
   std::optional<uint64_t> confirmation;
 
-  // One for each reading. If there is an origin, the first reading with that comes before them.
+  // One for each reading.
   [[nodiscard]] std::vector<api::AddSeats> commands_for(std::vector<api::Manifest> readings,
                                                         const api::Origin& origin) const;
   // Adds a problem if there is none, and the confirmation is not that of these manifests.

@@ -228,9 +228,20 @@ class Draft {
     }
   }
 
+  // Whether the event has the line's row or pool, and its price.
+  [[nodiscard]] bool is_priced_already(const Line& line, const Places& places) const {
+    const api::Manifest* event = options_.event;
+    if (event == nullptr || line.rivals.empty()) return false;
+    const std::string_view section = line[Column::kSection];
+    const bool is_present = places.seats.empty()
+                                ? std::ranges::count(event->pools, section, &api::Pool::name) > 0
+                                : present_.contains({section, line[Column::kRow]});
+    return is_present && std::ranges::count(event->tiers, places.price, &api::Tier::price) > 0;
+  }
+
   void review(const Line& line, const Places& places) {
     totals_.add(line, places);
-    rivals_.check(line, places);
+    rivals_.check(line, places, is_priced_already(line, places));
     for (const Column column :
          {Column::kSection, Column::kRow, Column::kSeat, Column::kFirstSeat}) {
       if (!is_escaped(line[column])) continue;
@@ -468,8 +479,11 @@ Import import_csv(std::string_view text, const ImportOptions& options) {
     import.older_readings = draft.older_readings();
     if (options.event != nullptr) draft.keep_tiers_of_pools(*options.event);
     review_places(options.event, import);
-    if (import.problems.empty())
-      import.origin = {source_of(text, options), manifest_digest(import.older_readings.front())};
+    if (import.problems.empty()) {
+      const Digest previous = manifest_digest(import.older_readings.front());
+      import.origin = {source_of(text, options), previous,
+                       previous != manifest_digest(import.manifest)};
+    }
     drop_needless_readings(import);
   }
   std::ranges::stable_sort(import.problems, {}, &Problem::line);

@@ -101,13 +101,14 @@ bool Rivals::agrees(const Line::Rival& rival, const Line& line, const Places& pl
   }
 }
 
-void Rivals::check(const Line& line, const Places& places) {
+void Rivals::check(const Line& line, const Places& places, bool is_priced_already) {
   if (line.seat_is_vague && !places.seats.empty()) watch_for_counter(line);
   if (line.rivals.empty() || import_.problems.size() >= kMaxProblems) return;
   const RowName row(line[kSection], line[kRow]);
   if (!row.second.empty()) places_[row] += places.seats.size();
   places_[{row.first, ""}] += places.seats.size();
   for (const Line::Rival& rival : line.rivals) {
+    if (is_priced_already && is_price(rival.column)) continue;
     if (is_nothing(rival.cell) || agrees(rival, line, places)) continue;
     std::string message = fmt::format(
         "{} under {} does not agree with the {} that the other columns give; correct the line, or "

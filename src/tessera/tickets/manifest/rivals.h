@@ -13,7 +13,8 @@ class Rivals {
  public:
   Rivals(const ImportOptions& options, Import& import) : options_(options), import_(import) {}
 
-  void check(const Line& line, const Places& places);
+  // A second price is no doubt where the event has settled which one counts.
+  void check(const Line& line, const Places& places, bool is_priced_already);
   void finish();
 
  private:

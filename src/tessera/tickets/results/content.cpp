@@ -7,6 +7,25 @@
 #include "tessera/compat/results/unkeyed.h"
 
 namespace tessera::results {
+namespace {
+
+// An identity's content has its kind, the first digest, and in the lower half the second.
+constexpr int kKindShift = 62;
+
+uint32_t as_sent_in(Checksum content) {
+  return content.value << (64 - kKindShift) >> (96 - kKindShift);
+}
+
+}  // namespace
+
+bool have_one_identity(Checksum a, Checksum b) {
+  if (as_sent_in(a) == as_sent_in(b)) return true;
+  const uint64_t one = a.value >> kKindShift;
+  const uint64_t other = b.value >> kKindShift;
+  return (a.value ^ b.value) << 32 == 0 &&
+         (one == Identity::kManifest || other == Identity::kManifest ||
+          (one == Identity::kFile && other == Identity::kFile));
+}
 
 ContentKey::ContentKey(ByteView secret) : key_(heritage_of(secret).contents) {
   static_assert(sizeof key_ >= crypto_shorthash_siphash24_KEYBYTES);
@@ -27,7 +46,8 @@ Checksum ContentKey::content_of(const Request& request, const Identity& identity
   };
   const Checksum as_read = part(0, identity.as_read);
   if (wire::is_on_strand(request)) return as_read;
-  return {part(1, identity.as_sent).value << 32 | (as_read.value & UINT32_MAX)};
+  return {uint64_t{identity.kind} << kKindShift |
+          uint64_t{as_sent_in(part(1, identity.as_sent))} << 32 | (as_read.value & UINT32_MAX)};
 }
 
 Checksum ContentKey::hash(const Request& request) {

@@ -5,10 +5,14 @@
 
 namespace tessera::results {
 
-// Stands in for a command's bytes. A repeat is the same request if it shares either of the two.
+// Stands in for a command's bytes. A repeat is the same request if it shares either digest, but
+// two different files do not pass for one by a reading that is not their own.
 struct Identity {
+  enum Kind : uint8_t { kManifest, kFile, kFileThatIsReadOtherwise };
   Digest as_sent;
   Digest as_read;
+  Kind kind = kManifest;
+  Bytes as_sent_before;  // The command as an earlier format has it, if that differs.
 };
 
 // What is stored with an outcome is 64 bits, under a key that no caller has. So a caller can only
@@ -20,8 +24,8 @@ class ContentKey {
 
   // What a new outcome of this request is stored with.
   [[nodiscard]] Checksum content_of(const Request& request);
-  // The same for one with an identity, each part of which has half of the bits. A strand has room
-  // only for the second.
+  // The same for one with an identity, whose kind and digests share the bits. A strand has room
+  // only for the second digest.
   [[nodiscard]] Checksum content_of(const Request& request, const Identity& identity);
 
  private:
@@ -34,8 +38,6 @@ class ContentKey {
 // For two contents on a strand.
 inline bool have_one_draw(Checksum a, Checksum b) { return (a.value ^ b.value) << 32 == 0; }
 // For two contents with identities, off a strand.
-inline bool share_a_half(Checksum a, Checksum b) {
-  return (a.value ^ b.value) << 32 == 0 || (a.value ^ b.value) >> 32 == 0;
-}
+bool have_one_identity(Checksum a, Checksum b);
 
 }  // namespace tessera::results

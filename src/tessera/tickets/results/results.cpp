@@ -12,13 +12,13 @@ struct Results::Repeat {
   Checksum content;
   const Request& request;
   ByteView id_reused;
-  // For one with an identity: the content that it had in earlier formats.
-  std::optional<Checksum> by_bytes;
+  // For one with an identity: the contents that it may have had in earlier formats.
+  std::optional<std::array<Checksum, 3>> by_bytes;
 
   [[nodiscard]] bool has_content(Checksum first) const {
     if (first == content || first == quirk::unkeyed_content_of(request)) return true;
-    return by_bytes &&
-           (first == by_bytes || (!wire::is_on_strand(request) && share_a_half(first, content)));
+    return by_bytes && (std::ranges::count(*by_bytes, first) > 0 ||
+                        (!wire::is_on_strand(request) && have_one_identity(first, content)));
   }
   [[nodiscard]] Outcome outcome_after(const Outcome& first) const {
     return has_content(first.content) ? first : Outcome{stamp, content, id_reused};
@@ -116,8 +116,11 @@ void Results::apply(const Request& logged, Stamp stamp, AnswerSink& sink,
   uint64_t counter = request.id.counter;
   Repeat repeat{stamp, recorder_->content_key_.content_of(request), request, recorder_->id_reused_};
   if (identity != nullptr) [[unlikely]] {
-    repeat.by_bytes =
-        std::exchange(repeat.content, recorder_->content_key_.content_of(request, *identity));
+    Request before = request;
+    if (!identity->as_sent_before.empty()) before.command = identity->as_sent_before;
+    repeat.by_bytes = {repeat.content, recorder_->content_key_.content_of(before),
+                       quirk::unkeyed_content_of(before)};
+    repeat.content = recorder_->content_key_.content_of(request, *identity);
   }
   Client* client = counter != 0 ? &client_of(caller) : nullptr;
   if (client != nullptr && client->seen.check(counter) != Seen::Verdict::kNew &&

@@ -19,14 +19,22 @@ api::Origin origin_of_manifest(ByteView packed) {
 }  // namespace
 
 std::optional<results::Identity> identity_of(const Request& request) {
-  const std::optional<api::Command> command = decode<api::Command>(request.command);
+  std::optional<api::Command> command = decode<api::Command>(request.command);
   if (!command) return std::nullopt;
   const size_t tag = command->index();
-  if (const auto* add = std::get_if<api::AddSeats>(&*command)) {
-    return identity_from(
-        add->origin != api::Origin{} ? add->origin : origin_of_manifest(add->packed_manifest), tag,
-        std::max(add->listing, api::Listing::kWholeVenue), add->confirmation);
+  if (auto* add = std::get_if<api::AddSeats>(&*command)) {
+    const api::Origin origin = std::exchange(add->origin, {});
+    const api::Listing listing = std::max(add->listing, api::Listing::kWholeVenue);
+    if (origin == api::Origin{})
+      return identity_from(origin_of_manifest(add->packed_manifest), tag, listing,
+                           add->confirmation);
+    results::Identity identity = identity_from(origin, tag, listing, add->confirmation);
+    identity.kind = origin.is_read_otherwise ? results::Identity::kFileThatIsReadOtherwise
+                                             : results::Identity::kFile;
+    identity.as_sent_before = encode(*command);
+    return identity;
   }
+  // These need no kind, since the event itself then compares the whole manifests.
   if (const auto* create = std::get_if<api::CreateEvent>(&*command))
     return identity_from(origin_of_manifest(create->packed_manifest), tag);
   const auto* reserve = std::get_if<api::ReserveEvent>(&*command);

@@ -47,7 +47,7 @@ api::Result Model::create(const api::CreateEvent& command, UnixMs now) {
       !api::validate_content(*manifest).empty()) {
     return Status::kInvalid;
   }
-  const api::Reading reading{manifest_digest(*manifest), api::origin_in(command.packed_manifest)};
+  const api::Reading reading = api::reading_of(manifest_digest(*manifest), command.packed_manifest);
   if (sale_) return are_of_one_file(reading, manifest_) ? Status::kOk : Status::kEventExists;
   manifest_ = reading;
   // As docs/backup.md has it.

@@ -4,6 +4,7 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/tickets/compare/difference.h"
+#include "tessera/tickets/compare/likeness.h"
 #include "tessera/tools/check/places.h"
 #include "tessera/tools/check/sale.h"
 
@@ -301,6 +302,10 @@ Result Sale::run(const api::SetAside& command) {
   const Selection selection = select(command.seats, command.areas, pools);
   if (selection.status != Status::kOk) return selection.status;
   if (is_new && selection.all.empty() && pools.empty()) return Status::kUnknownChannel;
+  for (const auto& [name, channel] : channels_) {
+    if (is_new && compare::likeness(name) == compare::likeness(command.channel))
+      return Status::kUnknownChannel;
+  }
   if ((is_new && channels_.size() == api::kMaxChannels) ||
       counted(revision()) >= api::kMaxChannelRevisions) {
     return Status::kTooMany;
