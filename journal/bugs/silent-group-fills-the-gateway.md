@@ -10,4 +10,6 @@ An outside tester (a model) found it in 0.3.0. Its script was `gateway-6`.
 Freeing the places of callers that have gone was rejected: patient callers fill the gateway just as well, and the calls that are left behind would have no bound.
 The cost is that a gateway with one group refuses from 7,500 waiting calls in a failover, where it took 10,000.
 
-**Test.** `scenarios.crowds.a_silent_group_leaves_room_for_the_others_buyers`.
+A second outside tester (a model) got round that with an event that had moved to the silent group, since the gateway still took it to be where it was created, and with lists of events. So the gateway now times each event too, which needs no guess at its group, and lists, creations and archivings count like other calls.
+
+**Tests.** `scenarios.crowds.a_silent_group_leaves_room_for_the_others_buyers`, and the two after it.

@@ -56,6 +56,20 @@ def test_viewers_and_readers_make_way_for_buyers():
         assert web("POST", f"{GALA}/holds", HOLD)[1]["code"] == "too_many_connections"
 
 
+def call_until_refused(web, *call):
+    """Returns the callers that wait. Slowly, so that the gateway notices a silence in time."""
+    callers, refusals = [], []
+    while len(refusals) < 30:
+        callers.append(send(web, *call))
+        for refused in select.select(callers, [], [], 0.05)[0]:
+            refusals.append(refused.recv(4096))
+            callers.remove(refused)
+            refused.close()
+    assert len(callers) >= 70
+    promise(all(b'"overloaded","outcome":"not_done"' in text for text in refusals), refusals[0])
+    return callers
+
+
 def test_a_silent_group_leaves_room_for_the_others_buyers():
     cluster = with_gala(groups=2)
     cluster("event", "create", "far", "--grid", "1x10x50", "--group", 1)
@@ -63,19 +77,44 @@ def test_a_silent_group_leaves_room_for_the_others_buyers():
     for _ in range(2):  # One for each thread.
         assert web("POST", "/v1/events/far/holds", HOLD)[0] == 201
     cluster.stop((1, 0))
-    callers, refusals = [], []
-    # Slowly, so that the gateway notices the silence before it is full.
-    while len(refusals) < 30:
-        callers.append(send(web, "POST", "/v1/events/far/holds", json.dumps(HOLD)))
-        for refused in select.select(callers, [], [], 0.05)[0]:
-            refusals.append(refused.recv(4096))
-            callers.remove(refused)
-            refused.close()
-    assert len(callers) >= 70
-    promise(all(b'"overloaded","outcome":"not_done"' in text for text in refusals), refusals[0])
+    callers = call_until_refused(web, "POST", "/v1/events/far/holds", json.dumps(HOLD))
     promise(web("POST", f"{GALA}/holds", HOLD)[0] == 201, "the other group's buyer is kept out")
     cluster.start(1, 0)
     promise([status_on(caller) for caller in callers[:70]] == [201] * 70, "those that waited")
+
+
+def test_so_does_an_event_that_has_moved_to_a_silent_group():
+    cluster = with_gala(groups=2)
+    cluster("event", "create", "far", "--grid", "1x10x50", "--group", 0)
+    cluster("event", "move", "far", "--to", 1, "--timeout", "60s")
+    cluster.stop((1, 0))
+    web = cluster.gateway("--max-connections", 100, *PATIENT)
+    answers, done = [], threading.Event()
+
+    def buy_in_its_birthplace():  # On one connection for each thread.
+        link = http.client.HTTPConnection("127.0.0.1", web.port)
+        while not done.wait(0.01):
+            link.request("GET", GALA, headers={"Authorization": f"Bearer {web.token}"})
+            answer = link.getresponse()
+            answer.read()
+            answers.append(answer.status)
+
+    buyers = [threading.Thread(target=buy_in_its_birthplace, daemon=True) for _ in range(2)]
+    for buyer in buyers:
+        buyer.start()
+    eventually(lambda: len(answers) > 10, "the buyers' first answers")
+    callers = call_until_refused(web, "POST", "/v1/events/far/holds", json.dumps(HOLD))
+    promise(web("POST", f"{GALA}/holds", HOLD)[0] == 201, f"{len(callers)} keep a buyer out")
+    done.set()
+
+
+def test_and_so_do_lists_while_group_0_is_silent():
+    cluster = with_gala(groups=2)
+    far = cluster.json("event", "create", "far", "--grid", "1x10x50", "--group", 1)["event"]
+    web = cluster.gateway("--max-connections", 100, *PATIENT)
+    cluster.stop((0, 0))
+    callers = call_until_refused(web, "GET", "/v1/events")
+    promise(web("GET", f"/v1/events/{far}")[0] == 200, f"{len(callers)} keep a reader out")
 
 
 def test_stalled_readers_of_old_manifests_count_against_the_memory():

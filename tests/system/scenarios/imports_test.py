@@ -74,7 +74,8 @@ def test_a_file_in_another_currency_is_no_retry():
     web = Cluster.up(replicas=1).gateway()
 
     def create(heading, price, key):
-        return web("POST", "/v1/imports?name=gala", f"section,row,seat,{heading}\nS,A,1,{price}", key)
+        text = f"section,row,seat,{heading}\nS,A,1,{price}"
+        return web("POST", "/v1/imports?name=gala", text, key)
 
     first = create("price (EUR)", "10", "key")
     assert first[0] == 201, first

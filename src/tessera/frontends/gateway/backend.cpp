@@ -1,8 +1,10 @@
 #include "tessera/frontends/gateway/backend.h"
 
 #include <algorithm>
+#include <array>
 
 #include "tessera/host/os/clock.h"
+#include "tessera/tickets/api/placement.h"
 
 namespace tessera::gateway {
 
@@ -17,13 +19,23 @@ void Homes::note(api::EventId event, GroupId group) {
   moved_[event] = group;
 }
 
-bool Silences::is_silent(GroupId group, Instant now) const {
-  const auto found = since_.find(group);
-  return found != since_.end() && now > found->second + kPatience;
+bool Silences::is_silent(api::EventId event, GroupId group, Instant now) const {
+  return std::ranges::any_of(std::array{event, api::group_scope(group)}, [&](api::EventId scope) {
+    const auto found = since_.find(scope);
+    return found != since_.end() && now > found->second + kPatience;
+  });
 }
 
-void Silences::on_asked(GroupId group) {
-  if (const auto [place, is_new] = since_.try_emplace(group); is_new) place->second = os::now();
+void Silences::on_asked(api::EventId event, GroupId group) {
+  if (since_.size() >= kMaxScopes) since_.clear();
+  for (const api::EventId scope : {event, api::group_scope(group)}) {
+    if (const auto [place, is_new] = since_.try_emplace(scope); is_new) place->second = os::now();
+  }
+}
+
+void Silences::on_answered(api::EventId event, GroupId group) {
+  since_.erase(event);
+  since_.erase(api::group_scope(group));
 }
 
 Backend::Backend(Station& station, Senders& senders) : station_(station) {
@@ -39,7 +51,7 @@ void Backend::work(Link& link) { link.alarm->ring_by(link.sender.work(link.leavi
 
 Errand& Backend::add(api::EventId event, client::Callback done) {
   const GroupId group = station_.homes.of(event);
-  station_.silences.on_asked(group);
+  station_.silences.on_asked(event, group);
   Link& link = links_[group % links_.size()];
   if (link.leaving.empty()) {
     station_.loop.post([&link] {
@@ -49,7 +61,7 @@ Errand& Backend::add(api::EventId event, client::Callback done) {
   Errand& errand = *link.leaving.emplace_back(std::make_unique<Errand>());
   errand.origin = this;
   errand.group = group;
-  errand.request.event = event;
+  errand.event = event;
   errand.done = std::move(done);
   return errand;
 }
@@ -97,9 +109,9 @@ void Backend::deliver() {
   }
   for (std::unique_ptr<Errand>& errand : delivering_) {
     if (errand->reply.cause == client::Cause::kAnswered)
-      station_.silences.on_answered(errand->group);
+      station_.silences.on_answered(errand->event, errand->group);
     if (!errand->steps && errand->reply.cause == client::Cause::kAnswered) {
-      station_.homes.note(errand->request.event, errand->reply.group);
+      station_.homes.note(errand->event, errand->reply.group);
       station_.on_answer(errand->reply.stages);
     }
     errand->done(std::move(errand->reply));

@@ -21,16 +21,19 @@ class Homes {
   absl::flat_hash_map<api::EventId, GroupId> moved_;
 };
 
-// Which groups have left one thread's calls unanswered for longer than a healthy group nearby does.
+// Which groups and events have left one thread's calls unanswered for longer than a healthy group
+// nearby does. Events count too, since one may have moved to a silent group, or be frozen for it.
 class Silences {
  public:
-  [[nodiscard]] bool is_silent(GroupId group, Instant now) const;
-  void on_asked(GroupId group);
-  void on_answered(GroupId group) { since_.erase(group); }
+  [[nodiscard]] bool is_silent(api::EventId event, GroupId group, Instant now) const;
+  void on_asked(api::EventId event, GroupId group);
+  void on_answered(api::EventId event, GroupId group);
 
  private:
   static constexpr Duration kPatience = 100ms;
-  absl::flat_hash_map<GroupId, Instant> since_;
+  // Past this, all are timed again.
+  static constexpr size_t kMaxScopes = 100'000;
+  absl::flat_hash_map<api::EventId, Instant> since_;  // A group is under its own scope.
 };
 
 // What the backends of one I/O thread share.

@@ -94,23 +94,6 @@ bool needs_id(const Call& call) {
                              [](const auto& given) { return json::needs_event_id(given.key()); });
 }
 
-// Answers the call if its group is silent, and too many wait for such groups already.
-bool may_wait_for(api::EventId event, Call& call) {
-  const Services& services = call.services;
-  const http::Request& request = call.exchange->request();
-  call.silent_claim = http::Claim(&services.rooms.silent);
-  if (!services.silences.is_silent(services.homes.of(event), request.arrived) ||
-      call.silent_claim.grow_to(
-          std::max<size_t>(2 * request.body.size(), services.rooms.connection_share))) {
-    return true;
-  }
-  Problem problem = problem_of(call.operation.after_look_up(
-      {.outcome = client::Outcome::kNotDone, .cause = client::Cause::kShed}));
-  problem.detail = "the group is not answering, and too many calls wait for it";
-  call.exchange->respond(to_response(problem));
-  return false;
-}
-
 void refuse_empty_body(const Call& call) {
   Problem problem =
       problem_of(api::Status::kInvalid, "the body is empty; send {} for all the places");
@@ -251,6 +234,22 @@ void attempt(const SharedCall& call, bool heavy, std::function<void()> work,
       lane_for_body(*call, heavy), call,
       [work = std::move(work)] { return work(), std::monostate(); },
       [then = std::move(then)](std::monostate) { then(); });
+}
+
+bool may_wait_for(api::EventId event, Call& call) {
+  const Services& services = call.services;
+  const http::Request& request = call.exchange->request();
+  call.silent_claim = http::Claim(&services.rooms.silent);
+  if (!services.silences.is_silent(event, services.homes.of(event), request.arrived) ||
+      call.silent_claim.grow_to(
+          std::max<size_t>(2 * request.body.size(), services.rooms.connection_share))) {
+    return true;
+  }
+  Problem problem = problem_of(call.operation.after_look_up(
+      {.outcome = client::Outcome::kNotDone, .cause = client::Cause::kShed}));
+  problem.detail = "the group is not answering, and too many calls wait for it";
+  call.exchange->respond(to_response(problem));
+  return false;
 }
 
 void with_event(const SharedCall& call, std::function<void()> then) {

@@ -102,6 +102,8 @@ void with_revision(const SharedCall& call, api::Revision least, std::function<vo
 
 // For client::Request::abandoned. The request's callback must keep the call.
 std::function<bool()> caller_has_left(const Call& call);
+// Answers the call if its event or group is silent, and too many wait for such already.
+bool may_wait_for(api::EventId event, Call& call);
 
 // The reply's result, or what went wrong. The call's event must have the result's revision.
 http::Response render(const Call& call, const client::Reply& reply);

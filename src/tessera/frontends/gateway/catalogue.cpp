@@ -142,6 +142,7 @@ Prepared prepare(const Call& call, Draft draft) {
 }
 
 void create(const SharedCall& call, client::PackedEvent event) {
+  if (!may_wait_for(api::kCatalogue, *call)) return;
   call->services.operators->create_event(std::move(event), [call](client::Reply&& reply) {
     if (reply.outcome == client::Outcome::kDone) call->group = reply.group;
     answer(call, std::move(reply));
@@ -309,6 +310,7 @@ void serve_list(const SharedCall& call) {
     query.finish();
   };
   attempt(call, false, read, [call, list] {
+    if (!may_wait_for(api::kCatalogue, *call)) return;
     call->services.sale.submit({.command = *list, .abandoned = caller_has_left(*call)},
                                answering(call));
   });
@@ -331,6 +333,7 @@ void serve_archive(const SharedCall& call) {
           if (!named) return answer_look_up(call, why);
           // It is repeated without a key, so any call may be a retry.
           if (named->reused) return refuse_name(call, named->event);
+          if (!may_wait_for(named->event, *call)) return;
           call->services.operators->archive_event(named->event, *archive,
                                                   [call](client::Reply&& reply) {
                                                     if (reply.cause == client::Cause::kAnswered)

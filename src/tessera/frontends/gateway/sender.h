@@ -23,6 +23,7 @@ class Origin {
 // One call, on its way to a sender and back.
 struct Errand {
   Origin* origin = nullptr;
+  api::EventId event = 0;
   GroupId group = 0;  // Where its origin expected the event.
   client::Request request;
   // For what takes the client several requests. If it is set, it is done in place of `request`.
