@@ -66,5 +66,22 @@ TEST_P(ClientCopies, AreSlowOnlyOnceAfterARestoreFromFarBack) {
   EXPECT_LT(waits_since(since).back(), 35ms);
 }
 
+// The replicas still have the original's bodies, but no longer their answers.
+TEST_P(ClientCopies, DoNotTryEachNumberThatTheirOriginalHasUsed) {
+  start();
+  for (const Duration idle : {1500ms, 5000ms}) {
+    world->clients().restart(1);
+    for (int call = 0; call < 100; ++call) {
+      result_of(send(api::ReadAvailability{}));
+      wait(20ms);
+    }
+    wait(idle);
+    world->clients().restart(1, 1);
+    const Instant since = world->now();
+    result_of(send(api::ReadAvailability{}));
+    EXPECT_LT(waits_since(since).back(), 500ms);
+  }
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -336,6 +336,22 @@ def test_a_retired_group_leaves_no_payload_behind():
         host("order", "gala", order)
 
 
+def test_a_retirement_reaches_a_machine_that_its_file_has_missed():
+    cluster = Cluster.up(groups=2)
+    behind = copy_folder(cluster, "behind")
+    cluster.stop((1, 2))
+    cluster("replace", "-g", 1, "-r", 2, "127.9.9.2:9000")
+    shutil.rmtree(cluster.data(1, 2))
+    shutil.rmtree(cluster.marks(1, 2))
+    cluster.start_all()
+    cluster.stop((1, 0))
+    sell_with_a_payload(cluster)
+    eventually(lambda: has_the_payload(cluster, 2), "the new machine's copy of the payload")
+    warned = behind("group", "retire", 1).stderr
+    promise(cluster.stop((1, 2), how=signal.SIGTERM) == [0], "no stop")
+    promise(not has_the_payload(cluster, 2), warned)
+
+
 def test_a_retired_replica_whose_disk_is_full_leaves_no_payload_behind():
     cluster = Cluster.init(groups=2, replicas=1, log_bytes=16 << 20)
     data = cluster.data(1, 0)

@@ -37,10 +37,10 @@ void record_missed_replacements(const ClusterFlags& flags, std::optional<GroupId
   admin::Client client(file, config::load_keys(flags.key_folder(), config::Holder::kOperator));
   std::map<GroupId, Membership> groups;
   for (size_t group = 0; group < file.groups.size(); ++group) {
-    if (file.groups[group].retired || leaving == group) continue;
+    if (file.groups[group].retired) continue;
     if (auto members = members_by_leader(client, group)) {
       groups.emplace(group, std::move(*members));
-    } else {
+    } else if (leaving != group) {
       fmt::print(stderr,
                  "Warning: no leader of group {} answers, so its addresses in {} are unchecked.\n",
                  group, flags.file);

@@ -199,7 +199,7 @@ void Channel::on_datagram(const Datagram& datagram, Instant now) {
   } else if (const auto* missing = std::get_if<wire::BodyMissing>(&message.news)) {
     parts.flights.on_missing(from, *missing, now);
   } else if (const auto* gone = std::get_if<wire::BodyGone>(&message.news)) {
-    parts.flights.on_gone(gone->sequence, now);
+    parts.flights.on_gone(*gone, now);
   } else if (const auto* dropped = std::get_if<wire::ParcelGone>(&message.news)) {
     parts.flights.on_parcel_gone(from, *dropped);
   } else if (const auto* membership = std::get_if<Membership>(&message.news)) {

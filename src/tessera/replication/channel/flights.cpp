@@ -71,16 +71,20 @@ Flights::Map::iterator Flights::retire(Map::iterator found) {
   return flights_.erase(found);
 }
 
+// Another body has this one's number, so a copy of this client has used the run.
+bool Flights::is_a_twins(wire::BodyName name, const Flight& flight) {
+  const bool differs = name != flight.name && name != wire::BodyName{};
+  needs_new_run_ |= differs;
+  return differs;
+}
+
 void Flights::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes,
                         Instant now) {
   const auto found = flights_.find(piece.sequence);
   needs_new_run_ |= piece.sequence > (piece.sequence > wire::kFirstRelayed ? last_relayed_ : last_);
   if (found == flights_.end()) return;
   Flight& flight = found->second;
-  if (piece.body != flight.name && piece.body != wire::BodyName{}) {
-    needs_new_run_ = true;
-    return;
-  }
+  if (is_a_twins(piece.body, flight)) return;
   format_ = std::max(format_, piece.format);
   const Duration wait = now - flight.sent;
   const Duration inside(
@@ -147,9 +151,11 @@ void Flights::on_missing(ReplicaId from, const wire::BodyMissing& missing, Insta
   traffic_.extra_bytes += bytes;
 }
 
-void Flights::on_gone(uint64_t sequence, Instant now) {
-  const auto found = flights_.find(sequence);
-  if (found == flights_.end() || found->second.progresses(now)) return;
+void Flights::on_gone(const wire::BodyGone& gone, Instant now) {
+  const auto found = flights_.find(gone.sequence);
+  if (found == flights_.end() || is_a_twins(gone.body, found->second) ||
+      found->second.progresses(now))
+    return;
   if (found->second.relay != kNoReplica) route_.shun(found->second.relay, now);
   retire(found);
 }

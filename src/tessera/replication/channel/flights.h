@@ -35,7 +35,7 @@ class Flights {
   void on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes, Instant now);
   void on_parcel_gone(ReplicaId from, const wire::ParcelGone& gone);
   void on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now);
-  void on_gone(uint64_t sequence, Instant now);
+  void on_gone(const wire::BodyGone& gone, Instant now);
 
   void chase(Instant now);
   [[nodiscard]] Instant next_chase(Instant now) const {
@@ -52,6 +52,7 @@ class Flights {
   // The window has no more need of what the answered calls took.
   void release_answered(Flight& flight);
   void count_resent(Flight& flight);
+  bool is_a_twins(wire::BodyName name, const Flight& flight);
   // Before a body is first asked about. With many clients their share of the probes decides it.
   [[nodiscard]] Duration first_wait() const {
     return std::max(timing_.first_probe(), credit_.probe_gap() / 3);

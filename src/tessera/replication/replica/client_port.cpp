@@ -84,7 +84,8 @@ bool ClientPort::answer_probe(const wire::BodyId& id, const wire::Origin& origin
     if (body->index > applier.applied()) return true;
     if (duty.on_probe(*body)) return courier.prepares(body->ref.key);
     if (courier.prepares(body->ref.key)) return true;
-    post.to_client(origin, id.run, wire::BodyGone{id.sequence});
+    post.to_client(origin, id.run,
+                   wire::BodyGone{id.sequence, wire::name_of(body->ref.key.digest)});
     return false;
   }
   // Only the leader needs the body now. For a follower it must not be in the way of an election.

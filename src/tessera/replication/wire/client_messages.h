@@ -144,6 +144,7 @@ struct BodyMissing {
 struct BodyGone {
   using Growable = void;
   uint64_t sequence = 0;
+  BodyName body;  // Of the one that has that number here, if it answers a probe.
 };
 
 // "I no longer have the parcel that you asked for."
