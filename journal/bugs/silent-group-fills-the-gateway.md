@@ -12,4 +12,6 @@ The cost is that a gateway with one group refuses from 7,500 waiting calls in a 
 
 A second outside tester (a model) got round that with an event that had moved to the silent group, since the gateway still took it to be where it was created, and with lists of events. So the gateway now times each event too, which needs no guess at its group, and lists, creations and archivings count like other calls.
 
-**Tests.** `scenarios.crowds.a_silent_group_leaves_room_for_the_others_buyers`, and the two after it.
+That tester also found that a dead group kept the one room full, so a group that was 140 ms away, or failing over, had 20% of its holds refused. Each group may now fill three quarters of what the others leave.
+
+**Tests.** `scenarios.crowds.a_silent_group_leaves_room_for_the_others_buyers`, and the three after it.

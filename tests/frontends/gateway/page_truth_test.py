@@ -52,6 +52,19 @@ class PageTruth(PageTest):
         eventually(lambda: "last look" not in self.find("#countdown").text)
         self.see("#countdown", "held for 1")
 
+    def test_a_reload_in_an_outage_shows_what_was_left_at_the_last_look(self) -> None:
+        self.open(self.sale, self.event)
+        self.press("#hold-best")
+        self.see("#countdown", "held for 14:5")
+        first = self.find("#countdown").text
+        for _ in range(3):
+            self.let_timers_run()
+        self.browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument",
+                                     {"source": "fetch = () => Promise.reject(new TypeError())"})
+        self.browser.refresh()
+        self.see("#countdown", "at last look")
+        self.assertLess(self.find("#countdown").text, first)
+
     def test_messages_follow_their_facts(self) -> None:
         self.open(self.sale, self.event)
         self.operator.post(f"{self.event}/pause")

@@ -83,7 +83,22 @@ def test_a_silent_group_leaves_room_for_the_others_buyers():
     promise([status_on(caller) for caller in callers[:70]] == [201] * 70, "those that waited")
 
 
-def test_so_does_an_event_that_has_moved_to_a_silent_group():
+def test_a_dead_group_leaves_room_for_one_that_is_only_slow():
+    cluster = with_gala(groups=2)
+    far = cluster.json("event", "create", "far", "--grid", "1x10x50", "--group", 1)["event"]
+    web = cluster.gateway("--max-connections", 100, *PATIENT)
+    cluster.stop((1, 0))
+    dead = call_until_refused(web, "POST", f"/v1/events/{far}/holds", json.dumps(HOLD))
+    cluster.processes[0, 0].send_signal(signal.SIGSTOP)
+    buyers = []
+    for _ in range(10):
+        buyers.append(send(web, "POST", f"{GALA}/holds", json.dumps(HOLD)))
+        promise(not select.select(buyers, [], [], 0.1)[0], f"refused beside {len(dead)} calls")
+    cluster.processes[0, 0].send_signal(signal.SIGCONT)
+    promise([status_on(buyer) for buyer in buyers] == [201] * 10, "those that waited")
+
+
+def test_an_event_that_has_moved_to_a_silent_group_leaves_room_too():
     cluster = with_gala(groups=2)
     cluster("event", "create", "far", "--grid", "1x10x50", "--group", 0)
     cluster("event", "move", "far", "--to", 1, "--timeout", "60s")
@@ -108,7 +123,7 @@ def test_so_does_an_event_that_has_moved_to_a_silent_group():
     done.set()
 
 
-def test_and_so_do_lists_while_group_0_is_silent():
+def test_lists_leave_room_while_group_0_is_silent():
     cluster = with_gala(groups=2)
     far = cluster.json("event", "create", "far", "--grid", "1x10x50", "--group", 1)["event"]
     web = cluster.gateway("--max-connections", 100, *PATIENT)

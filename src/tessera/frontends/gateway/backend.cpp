@@ -1,7 +1,6 @@
 #include "tessera/frontends/gateway/backend.h"
 
 #include <algorithm>
-#include <array>
 
 #include "tessera/host/os/clock.h"
 #include "tessera/tickets/api/placement.h"
@@ -19,11 +18,9 @@ void Homes::note(api::EventId event, GroupId group) {
   moved_[event] = group;
 }
 
-bool Silences::is_silent(api::EventId event, GroupId group, Instant now) const {
-  return std::ranges::any_of(std::array{event, api::group_scope(group)}, [&](api::EventId scope) {
-    const auto found = since_.find(scope);
-    return found != since_.end() && now > found->second + kPatience;
-  });
+bool Silences::is_silent(api::EventId scope, Instant now) const {
+  const auto found = since_.find(scope);
+  return found != since_.end() && now > found->second + kPatience;
 }
 
 void Silences::on_asked(api::EventId event, GroupId group) {

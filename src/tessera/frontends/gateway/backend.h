@@ -25,7 +25,7 @@ class Homes {
 // nearby does. Events count too, since one may have moved to a silent group, or be frozen for it.
 class Silences {
  public:
-  [[nodiscard]] bool is_silent(api::EventId event, GroupId group, Instant now) const;
+  [[nodiscard]] bool is_silent(api::EventId scope, Instant now) const;
   void on_asked(api::EventId event, GroupId group);
   void on_answered(api::EventId event, GroupId group);
 

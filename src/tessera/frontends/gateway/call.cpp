@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "tessera/tickets/api/placement.h"
 #include "tessera/tickets/json/commands.h"
 
 namespace tessera::gateway {
@@ -239,12 +240,14 @@ void attempt(const SharedCall& call, bool heavy, std::function<void()> work,
 bool may_wait_for(api::EventId event, Call& call) {
   const Services& services = call.services;
   const http::Request& request = call.exchange->request();
-  call.silent_claim = http::Claim(&services.rooms.silent);
-  if (!services.silences.is_silent(event, services.homes.of(event), request.arrived) ||
-      call.silent_claim.grow_to(
-          std::max<size_t>(2 * request.body.size(), services.rooms.connection_share))) {
-    return true;
-  }
+  call.among_silent.reset();
+  const GroupId home = services.homes.of(event);
+  const bool group_is_silent = services.silences.is_silent(api::group_scope(home), request.arrived);
+  if (!group_is_silent && !services.silences.is_silent(event, request.arrived)) return true;
+  call.among_silent = services.rooms.silent.admit(
+      group_is_silent ? home : SilentRoom::kElsewhere,
+      std::max<size_t>(2 * request.body.size(), services.rooms.connection_share));
+  if (call.among_silent) return true;
   Problem problem = problem_of(call.operation.after_look_up(
       {.outcome = client::Outcome::kNotDone, .cause = client::Cause::kShed}));
   problem.detail = "the group is not answering, and too many calls wait for it";

@@ -79,7 +79,7 @@ struct Call {
   // The event's, for an answer that comes without `event`: it is new, or archived.
   std::optional<GroupId> group;
   http::Claim query_claim{nullptr};
-  http::Claim silent_claim{nullptr};
+  std::optional<SilentRoom::Place> among_silent;
 
   [[nodiscard]] bool is_write() const { return route.method != "GET"; }
   // Adds the cluster's ID, and the hint for load balancers.

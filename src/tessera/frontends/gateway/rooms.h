@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tessera/base/bytes.h"
+#include "tessera/frontends/gateway/silent_room.h"
 #include "tessera/host/http/room.h"
 
 namespace tessera::gateway {
@@ -20,9 +21,9 @@ struct Rooms {
   // Pages of changes for streams. Without room, a stream goes on in small pages.
   http::Room feeds{32 * kMiB};
 
-  // Calls that wait for silent groups leave a quarter of `sales`, and of the connections, to the
-  // other groups. Each counts its body here, or its connection's share of `sales` if that is more.
-  http::Room silent{kSalesBytes * 3 / 4};
+  // Calls that wait for silent groups. Each counts its body, or its connection's share of `sales`
+  // if that is more.
+  SilentRoom silent{kSalesBytes};
   std::atomic<size_t> connection_share = 0;
 };
 

@@ -12,6 +12,7 @@ class Room {
  public:
   explicit Room(size_t bytes) : bytes_(bytes) {}
 
+  [[nodiscard]] size_t taken() const { return taken_; }
   [[nodiscard]] bool is_half_free() const { return taken_ <= bytes_ / 2; }
 
  private:

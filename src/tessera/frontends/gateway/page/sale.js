@@ -75,11 +75,15 @@ export class Sale {
     else this.checkHold();
   }
 
-  update(changes) {
+  #save(changes) {
     if (wasLeft) return;
     Object.assign(this.state, 'message' in changes && {sold: null, shut: null}, changes, {decimals: this.decimals});
     sessionStorage.setItem(this.path, JSON.stringify(this.state));
-    this.onChange(this);
+  }
+
+  update(changes) {
+    this.#save(changes);
+    if (!wasLeft) this.onChange(this);
   }
 
   say(message, tone = '', changes = {}) {
@@ -175,8 +179,10 @@ export class Sale {
     try {
       const answer = await this.#readHold();
       this.unheard = false;
-      this.state.heard = Date.now();
-      if (current()) this.#follow(answer);
+      if (current()) {
+        this.#save({heard: Date.now()});
+        this.#follow(answer);
+      }
     } catch (error) {
       this.unheard = true;
       if (current() && isGone(error)) this.#refused(error);
