@@ -1,11 +1,23 @@
 #include "replication/protocol/bench_top.h"
 #include "tessera/replication/replies/keeping.h"
+#include "tessera/replication/replies/kept_parcels.h"
 #include "tessera/replication/replies/replier_choice.h"
 
 namespace tessera {
 namespace {
 
 using Replies = BenchTop;
+
+TEST(KeptParcels, OnlyAnOperatorGetsAnOperators) {
+  replies::KeptParcels kept;
+  const wire::BodyKey orders{{{1, 1}, 1}};
+  const wire::BodyKey seats{{{1, 1}, 2}};
+  kept.add(orders, /*for_operator=*/true, bytes_of("orders"));
+  kept.add(seats, /*for_operator=*/false, bytes_of("seats"));
+  EXPECT_TRUE(kept.pull(orders, /*by_operator=*/false, 1, {}).empty());
+  EXPECT_EQ(text_of(kept.pull(orders, /*by_operator=*/true, 1, {})), "orders");
+  EXPECT_EQ(text_of(kept.pull(seats, /*by_operator=*/false, 1, {})), "seats");
+}
 
 TEST_F(Replies, FullAndSilentRepliersGetNoEntries) {
   context.settings.reply_queue_bound = 16;

@@ -87,7 +87,8 @@ void Courier::deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, Bod
   }
   if ((rest.late.empty() && answers.writes.late.empty() && !reads_left) || prepares(ref.key))
     return;
-  if (const ByteView made = made_.pull(ref.key, SIZE_MAX, context_.now); !made.empty() && !owed) {
+  if (const ByteView made = made_.pull(ref.key, ref.origin.from_operator, SIZE_MAX, context_.now);
+      !made.empty() && !owed) {
     TESSERA_MARK("late answers sent again");
     return send(ref, *body, format, made, {});
   }
@@ -117,7 +118,7 @@ void Courier::go_on(Errand errand) {
     return errand.owed ? fetches_.add(std::move(errand)) : fetches_.add_spare(std::move(errand));
   }
   preparing_.erase(errand.ref.key);
-  made_.add(errand.ref.key, errand.answers.parcel);
+  made_.add(errand.ref.key, errand.ref.origin.from_operator, errand.answers.parcel);
 }
 
 // A stand-in says nothing, since the replier may yet answer.
@@ -165,7 +166,7 @@ void Courier::send_to(Run run, const wire::Origin& origin, wire::ParcelPiece hea
                       ByteView parcel) {
   if (parcel.size() > piece_bytes()) head.digest = digest_of(parcel);
   send_ranges(run, origin, head, parcel, wire::clip({wire::kEverything}, parcel.size()));
-  if (head.digest) kept_.add({{run, head.sequence}, *head.digest}, parcel);
+  if (head.digest) kept_.add({{run, head.sequence}, *head.digest}, origin.from_operator, parcel);
 }
 
 void Courier::send_ranges(Run run, const wire::Origin& origin, wire::ParcelPiece head,
@@ -183,7 +184,8 @@ void Courier::send_ranges(Run run, const wire::Origin& origin, wire::ParcelPiece
 void Courier::on_parcel_ask(Run run, const wire::Origin& origin, const wire::ParcelAsk& ask,
                             Instant now) {
   const wire::BodyKey key{{run, ask.sequence}, ask.digest};
-  const ByteView parcel = kept_.pull(key, ask.ranges.empty() ? 0 : ask.ranges.back().end, now);
+  const ByteView parcel =
+      kept_.pull(key, origin.from_operator, ask.ranges.empty() ? 0 : ask.ranges.back().end, now);
   if (parcel.empty())
     return post_.to_client(origin, run, wire::ParcelGone{ask.sequence, ask.digest});
   TESSERA_MARK("rest of a parcel sent");

@@ -10,16 +10,17 @@ constexpr size_t kRoomBytes = 32 * kMiB;
 
 }  // namespace
 
-void KeptParcels::add(const wire::BodyKey& key, ByteView parcel) {
+void KeptParcels::add(const wire::BodyKey& key, bool for_operator, ByteView parcel) {
   if (by_key_.contains(key)) return;
-  by_key_.emplace(key, offered_.parcels.insert(offered_.parcels.end(), {key, copy_of(parcel)}));
+  by_key_.emplace(
+      key, offered_.parcels.insert(offered_.parcels.end(), {key, for_operator, copy_of(parcel)}));
   offered_.bytes += parcel.size();
   trim();
 }
 
-ByteView KeptParcels::pull(const wire::BodyKey& key, size_t end, Instant now) {
+ByteView KeptParcels::pull(const wire::BodyKey& key, bool by_operator, size_t end, Instant now) {
   const auto found = by_key_.find(key);
-  if (found == by_key_.end()) return {};
+  if (found == by_key_.end() || (found->second->for_operator && !by_operator)) return {};
   const Place parcel = found->second;
   parcel->asked = now;
   while (!pulled_.parcels.empty() && pulled_.parcels.front().asked < now - wire::kAnswerLife) {

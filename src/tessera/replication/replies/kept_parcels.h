@@ -14,13 +14,15 @@ namespace tessera::replies {
 // of their own, or each new start would drop another client's.
 class KeptParcels {
  public:
-  void add(const wire::BodyKey& key, ByteView parcel);
-  // The parcel, or nothing. It lasts until the next call. `end` is where the ask ends.
-  [[nodiscard]] ByteView pull(const wire::BodyKey& key, size_t end, Instant now);
+  void add(const wire::BodyKey& key, bool for_operator, ByteView parcel);
+  // The parcel, or nothing. It lasts until the next call. `end` is where the ask ends. Only an
+  // operator gets an operator's.
+  [[nodiscard]] ByteView pull(const wire::BodyKey& key, bool by_operator, size_t end, Instant now);
 
  private:
   struct Parcel {
     wire::BodyKey key;
+    bool for_operator = false;
     Bytes bytes;
     Instant asked;
     bool pulled = false;
