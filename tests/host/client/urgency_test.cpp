@@ -13,6 +13,11 @@ TEST(Urgency, AnOperatorsCallsAroundAMoveGoFirst) {
   }
 }
 
+TEST(Urgency, SoDoesABackupsLease) {
+  EXPECT_TRUE(goes_first(api::KeepForBackup{}, KeyKind::kOperator));
+  EXPECT_TRUE(goes_first(api::RenewForBackup{}, KeyKind::kOperator));
+}
+
 TEST(Urgency, BulkAndBuyersLookupsCanStillBeShed) {
   EXPECT_FALSE(goes_first(api::ExportOrders{}, KeyKind::kOperator));
   EXPECT_FALSE(goes_first(api::HoldBest{}, KeyKind::kOperator));
