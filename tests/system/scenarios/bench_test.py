@@ -12,7 +12,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, ip_of
-from scenario import PATIENCE_S, eventually, known_issue, promise
+from scenario import PATIENCE_S, eventually, promise
 
 WORKLOAD = """duration_s = 2
 users = 1000
@@ -82,7 +82,6 @@ def test_it_passes_an_event_that_a_retired_groups_heir_created():
     promise(bench.wait(3 * PATIENCE_S) == 0, (cluster.folder / "bench.out").read_text())
 
 
-@known_issue
 def test_it_passes_an_outage_in_format_3_before_a_switch():
     cluster = Cluster.up(replicas=1, flags=("--log-format", 3))
     Path("load.toml").write_text(WORKLOAD)

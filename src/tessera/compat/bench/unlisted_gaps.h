@@ -1,15 +1,16 @@
 // A group of format 3 lists no standstills, so only its events' feeds tell of its outages.
 #pragma once
 
-#include <set>
+#include <span>
 
 #include "tessera/host/client/client.h"
 #include "tessera/tickets/api/standstill.h"
 
 namespace tessera::bench {
 
-// Adds the gaps that the event's feed shows, if it is in one of the groups. They have no positions.
-void add_unlisted_gaps(client::Client& client, api::EventId event, const std::set<GroupId>& groups,
+// Adds the gaps that the events' feeds show, and that no group has listed since its switch. They
+// have no positions.
+void add_unlisted_gaps(client::Client& client, std::span<const api::EventId> events,
                        Duration timeout, std::vector<api::Standstill>& found);
 
 }  // namespace tessera::bench

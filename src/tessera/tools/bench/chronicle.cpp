@@ -29,9 +29,8 @@ bool Chronicle::read(GroupId group, Duration timeout) {
   for (;;) {
     client::Reply reply = ask(next);
     // Before format 4, a group may refuse to be asked for standstills.
-    unswitched_.erase(group);
     if (reply.get<api::Status>() != nullptr) {
-      unswitched_.insert(group);
+      met_format_3_ = true;
       reply = ask({next.arrivals_after});
     }
     const auto* info = reply.get<api::GroupInfo>();
@@ -62,8 +61,7 @@ check::Background Chronicle::finish(std::span<const api::EventId> events) {
     if (!read(group, plan_.patience))
       throw std::runtime_error(fmt::format("group {} did not list its moves", group));
   }
-  for (const api::EventId event : events)
-    add_unlisted_gaps(client_.value(), event, unswitched_, plan_.patience, found_.standstills);
+  if (met_format_3_) add_unlisted_gaps(client_.value(), events, plan_.patience, found_.standstills);
   std::ranges::stable_sort(found_.arrivals, {}, &api::Arrival::ended);
   return std::move(found_);
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "tessera/host/client/client.h"
 #include "tessera/tools/bench/plan.h"
@@ -33,7 +32,7 @@ class Chronicle {
   std::optional<client::Client> client_;
   size_t clients_groups_ = 0;
   std::map<GroupId, api::ReadGroup> next_;
-  std::set<GroupId> unswitched_;  // As of their last answers.
+  bool met_format_3_ = false;  // In any group, which may have switched since.
   check::Background found_;
 };
 
