@@ -82,7 +82,6 @@ def test_a_gateway_with_an_older_file_repeats_a_creation():
     promise(status == 400 and "has no group 1" in answer["detail"], answer)
 
 
-@scenario.known_issue
 def test_each_event_may_be_created_under_the_same_key():
     cluster = Cluster.up(replicas=1)
     web = cluster.gateway()

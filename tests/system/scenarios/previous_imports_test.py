@@ -23,6 +23,29 @@ def before_the_switch():
     return cluster, cluster.gateway(), cluster.gateway(port=8081, program=OLD)
 
 
+def create(web, name, key, seats=5):
+    return web("POST", f"/v1/imports?name={name}", HEADER + row("A", range(1, seats + 1)), key)
+
+
+def test_a_creations_key_belongs_to_its_name_from_the_switch_on():
+    cluster, new, old = before_the_switch()
+    early = create(old, "fri", "early")
+    assert early[0] == 201 and create(new, "sat", "early")[1]["code"] == "id_reused", early
+    cluster("upgrade", "finish")
+    first = {name: create(web, name, "late") for name, web in (("mon", old), ("tue", new))}
+    promise([status for status, _ in first.values()] == [201, 201], first)
+    cluster.stop((0, 0))
+    cluster.start_all()
+    for web in (old, new):
+        promise(create(web, "fri", "early") == early, "a stored key has another answer")
+        promise(create(web, "sat", "early")[1].get("code") == "id_reused", "not done was not final")
+        for name, answer in first.items():
+            promise(create(web, name, "late") == answer, f"the retry of {name} has another answer")
+    cluster("event", "archive", "mon", "--yes", "--force")
+    for web in (old, new):
+        promise(create(web, "mon", "late", 6)[1].get("code") == "id_reused", "the key acts twice")
+
+
 def imports(name, venue, more):
     return [("POST", f"/v1/imports?name={name}", HEADER + venue, f"create-{name}"),
             ("POST", f"/v1/events/{name}/imports", HEADER + venue + more, "add")]

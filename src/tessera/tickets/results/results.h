@@ -31,6 +31,12 @@ class Results {
   // For a new ID, calls `execute` and keeps its result. Otherwise answers as the first time.
   void apply(const Request& logged, Stamp stamp, AnswerSink& sink,
              absl::FunctionRef<ByteView()> execute, const Identity* identity = nullptr);
+  // Whether a free-form key has an outcome. It may wait for the disk.
+  [[nodiscard]] bool has_key(Uid key) {
+    std::optional<SavedOutcome> saved;
+    return callers_.filter.may_know(fingerprint_of(key, /*free_form=*/true)) &&
+           find_key({event_, key}, saved).has_value();
+  }
   // Lets go of them all, when the store has just dropped the event.
   void forget();
 

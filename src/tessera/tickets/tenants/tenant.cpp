@@ -2,6 +2,7 @@
 
 #include "tessera/base/check.h"
 #include "tessera/base/hooks.h"
+#include "tessera/tickets/tenants/creation_keys.h"
 #include "tessera/tickets/tenants/identity.h"
 
 namespace tessera::tenants {
@@ -26,7 +27,9 @@ void Tenant::apply(const Request& request, Stamp stamp, AnswerSink& sink,
   const auto execute = [&] { return encode_into(own.lane_->answer, decide(turn)); };
   if (may_have_identity(request)) [[unlikely]] {
     const std::optional<results::Identity> identity = identity_of(request);
-    own.results_.apply(request, stamp, sink, execute, identity ? &*identity : nullptr);
+    Request filed = request;
+    filed.id = filed_id_of(request, own.results_);
+    own.results_.apply(filed, stamp, sink, execute, identity ? &*identity : nullptr);
   } else {
     own.results_.apply(request, stamp, sink, execute);
   }
