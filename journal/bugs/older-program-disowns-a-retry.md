@@ -1,19 +1,22 @@
 # A program of 0.2.0 said "not done" to a retry that had been done
 
-An outside tester (a model) found this on real processes. No release had it.
+Outside testers (models) found this on real processes. One script was `upgrade-4`.
 
-**Problem.** A gateway of this release adds seats, or imports a file with an odd and an even side. The caller retries under the same key through a gateway of 0.2.0, and gets `id_reused` and `not_done`.
+**How it showed.** A later gateway imported a file with an odd and an even side. The caller retried under the same key through a gateway of 0.2.0, and got `id_reused` and `not_done`. Its retry of a refused addition got another error, or a 500.
 
-**Cause.** The two releases make different commands of one call, and a stored result matches only the bytes that were first sent.
+**Cause.** The releases make different commands of one call, and 0.2.0 cannot read every answer that a later one stores.
 
-**Additions are mended.** The commands differ only in the listing, and such an addition takes effect only after the switch, when every replica runs this release.
-So a group that finds an addition without a listing to be a reuse looks again as if it were the whole venue. To leave the listing out of the stored content would have been shorter.
-But a refusal that was stored before the switch has it in, and its retry would then get another answer.
+**Fix.** Replicas no longer serve callers of 0.2.0, in any format. Those alone seal without a salt and count from 0. Each gets the notice of another wire version, which is the only refusal that it can explain to its user.
+Its calls time out, a write as `unknown`, and say that the replica speaks version 4. The replica logs the caller's address and release. The table of callers that cannot open a salt is gone.
 
-**Files with two sides are not.** There the manifests differ, for an addition too. Before the switch, the gateway and the replica that answers the retry may both run 0.2.0.
-Only the first command is then this release's to choose, and only 0.2.0's very bytes would match. Those sell opposite seats as neighbours, for as long as the event lasts.
-After the switch a group could be sent both readings, but that would leave the same miss before it, so it was not built.
-Nothing runs twice, and the same retry through this release gets the first answer.
+| Rejected | Why |
+|---|---|
+| Match 0.2.0's commands in the replicas | That was built for additions. But only 0.2.0's very bytes match for a file with two sides, and those sell opposite seats as neighbours. Nor can it show the fields of a later refusal |
+| Refuse it only from the switch on | The false answer comes before the switch too. And its sales would stop just when there is no way back |
+| Refuse only its imports | It keeps code for a release that is two behind, and each later change would have to be tried against it |
 
-**Tests.** `TicketService.AnOlderProgramsRetryOfAnAdditionGetsItsAnswer`, and `its_retry_of_an_addition_gets_the_first_answer` in `scenarios.previous_release`.
-There, `its_retry_of_a_file_with_two_sides_gets_the_first_answer` is expected to fail.
+**Cost.** Programs of 0.2.0 must be upgraded before the replicas. Until a group's last replica is upgraded, the others still serve them.
+
+A caller still skips sequence numbers until a group has format 4. That guards today's command line while it backs up replicas of 0.2.0, whose answers do not name their body.
+
+**Test.** `scenarios.older_data.its_caller_is_told_of_another_version_and_not_served`, with a datagram that 0.2.0 sent.

@@ -114,7 +114,7 @@ TEST_F(Endpoints, ACallerSaltsOnceItsGroupHasSwitched) {
   EXPECT_EQ(pass(caller, replica, KeyKind::kSale), 52);
   EXPECT_EQ(pass(caller, replica, KeyKind::kSale, 1), 44);
   Endpoint unheard(keyring_, {.local = {config::kLoopback, 0}, .accepts = {KeyKind::kSaleReply}});
-  EXPECT_EQ(pass(replica, unheard, KeyKind::kSaleReply), 44);
+  EXPECT_EQ(pass(replica, unheard, KeyKind::kSaleReply), 52);
 }
 
 TEST_F(Endpoints, CountsAndDropsWhatIsNotAuthentic) {

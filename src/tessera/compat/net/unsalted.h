@@ -1,12 +1,12 @@
-// The seal without a salt, which is all that release 0.2.0 opens. A caller uses it until a group
-// has answered with a salted one.
+// The seal without a salt, which groups use in format 3. A caller uses it until a group has
+// answered with a salted one.
 #pragma once
 
 #include <cstdint>
 
 namespace tessera::net::unsalted {
 
-// A caller counts from here, which tells a replica that it opens salted seals.
+// A caller counts from here, and so differs from one of release 0.2.0, which replicas refuse.
 constexpr uint64_t kCallersFirstCounter = uint64_t{1} << 63;
 
 // The counter is all that copies of a caller can differ in, so it leaps before each batch. A leap

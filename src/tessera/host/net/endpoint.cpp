@@ -31,6 +31,10 @@ Address path_to(Address to, KeyKind key) { return key == KeyKind::kReplica ? Add
 }  // namespace
 
 std::string describe(const Stranger& stranger) {
+  if (stranger.version == kWireVersion) {
+    return fmt::format("{} runs release 0.2.0, which this one does not serve",
+                       config::to_string(stranger.address));
+  }
   return fmt::format("{} speaks wire version {}, and this program speaks version {}",
                      config::to_string(stranger.address), stranger.version, kWireVersion);
 }
@@ -38,6 +42,7 @@ std::string describe(const Stranger& stranger) {
 Endpoint::Endpoint(const Keyring& keyring, const EndpointOptions& options)
     : socket_(options.local, options.buffer_bytes),
       sealer_(keyring),
+      next_version_(keyring, 0, kWireVersion + 1),
       opener_(keyring, options.accepts, options.only_group),
       outbox_(socket_, sources_),
       loss_(options.loss),
@@ -46,9 +51,9 @@ Endpoint::Endpoint(const Keyring& keyring, const EndpointOptions& options)
              sealer_.run().low),
       on_stranger_(options.on_stranger) {}
 
-Draft Endpoint::prepare(GroupId group, KeyKind key, Address to, size_t message_bytes) {
+Draft Endpoint::prepare(GroupId group, KeyKind key, size_t message_bytes) {
   if (!outbox_.has_room(message_bytes + kSealBytes)) flush();
-  return {group, key, salting_.applies(group, key, to), static_cast<uint32_t>(message_bytes)};
+  return {group, key, salting_.applies(group), static_cast<uint32_t>(message_bytes)};
 }
 
 void Endpoint::compose(const Draft& draft, ByteView head, ByteView tail) {
@@ -57,7 +62,7 @@ void Endpoint::compose(const Draft& draft, ByteView head, ByteView tail) {
 }
 
 void Endpoint::answer(GroupId group, const Datagram& datagram, ByteView message) {
-  compose(prepare(group, opposite_of(datagram.key), datagram.from, message.size()), message, {});
+  compose(prepare(group, opposite_of(datagram.key), message.size()), message, {});
   outbox_.address_to(datagram.from);
 }
 
@@ -68,7 +73,7 @@ void Endpoint::address_to(Address to) {
 void Endpoint::send(GroupId group, std::span<const Address> to, KeyKind key, ByteView head,
                     ByteView tail) {
   if (to.empty() || loss_.lost_for_all()) return;
-  const Draft draft = prepare(group, key, to.front(), head.size() + tail.size());
+  const Draft draft = prepare(group, key, head.size() + tail.size());
   const size_t bytes = draft.message_bytes + kSealBytes;
   const bool large = bytes > Paths::kFloorBytes;
   absl::InlinedVector<Address, kMaxReplicas> narrow;
@@ -123,7 +128,7 @@ void Endpoint::send_slices(Draft draft, std::span<const Address> to, ByteView he
 void Endpoint::send_probe(GroupId group, Address to, KeyKind key, const PathProbe& probe) {
   static const Bytes padding(kMaxDatagramBytes);
   const Bytes head = encode(kProbeTag, probe);
-  Draft draft = prepare(group, key, to, head.size());
+  Draft draft = prepare(group, key, head.size());
   const ByteView tail = ByteView(padding).first(probe.bytes - draft.size());
   draft.message_bytes += tail.size();
   compose(draft, head, tail);
@@ -152,7 +157,7 @@ bool Endpoint::receive(size_t max_reads, Handler handle) {
     salting_.hear(*opened);
     opened->datagram.waited = from.waited;
     const ByteView message = opened->datagram.message;
-    if (opened->version != kWireVersion) {
+    if (opened->version != kWireVersion || opened->from_retired_caller) {
       on_stranger(*opened);
     } else if (!message.empty() && message[0] >= kSliceTag) {
       on_own_message(*opened, handle);
@@ -192,7 +197,13 @@ void Endpoint::on_stranger(const Opened& opened) {
   if (on_stranger_) on_stranger_({datagram.from, opened.version});
   if (!is_callers(datagram.key) || now() < notice_due_) return;
   notice_due_ = now() + kNoticeGap;
-  answer(opened.group, datagram, encode(kNoticeTag));
+  flush();
+  // Without a salt, which not every release opens.
+  const Draft notice{opened.group, opposite_of(datagram.key), false, sizeof kNoticeTag};
+  Draft::write(encode(kNoticeTag), {}, outbox_.compose(notice.size()));
+  outbox_.address_to(datagram.from);
+  (opened.version == kWireVersion ? next_version_ : sealer_).seal({&notice, 1}, outbox_.composed());
+  outbox_.flush();
 }
 
 }  // namespace tessera::net

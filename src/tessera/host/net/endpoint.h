@@ -18,7 +18,8 @@ struct Received {
   uint64_t other_version = 0;  // Authentic, but of another wire version.
 };
 
-// One that has the cluster's keys, and another wire version.
+// One that has the cluster's keys, and another wire version. With this one's, it is a caller of
+// release 0.2.0.
 struct Stranger {
   Address address;
   uint8_t version = 0;
@@ -68,7 +69,7 @@ class Endpoint {
 
  private:
   // Flushes if the outbox is full.
-  Draft prepare(GroupId group, KeyKind key, Address to, size_t message_bytes);
+  Draft prepare(GroupId group, KeyKind key, size_t message_bytes);
   void compose(const Draft& draft, ByteView head, ByteView tail);
   void answer(GroupId group, const Datagram& datagram, ByteView message);
   void address_to(Address to);
@@ -79,6 +80,7 @@ class Endpoint {
 
   Socket socket_;
   Sealer sealer_;
+  Sealer next_version_;  // Release 0.2.0 reports no notice of its own version.
   Opener opener_;
   Sources sources_;
   Salting salting_;

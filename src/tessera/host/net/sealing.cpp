@@ -201,11 +201,12 @@ std::optional<Opened> Opener::open(Address from, std::span<uint8_t> sealed) {
     if (recent_.size() >= kCachedKeys) older_ = std::exchange(recent_, {});
     recent_.emplace(name, std::move(cipher));
   }
-  return Opened{group,
-                {from, kind, run, message_in(sealed, header)},
-                header.version,
-                salt,
-                header.salted || header.counter >= unsalted::kCallersFirstCounter};
+  return Opened{
+      group,
+      {from, kind, run, message_in(sealed, header)},
+      header.version,
+      salt,
+      is_callers(kind) && !header.salted && header.counter < unsalted::kCallersFirstCounter};
 }
 
 }  // namespace tessera::net

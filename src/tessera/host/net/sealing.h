@@ -83,7 +83,7 @@ struct Opened {
   Datagram datagram;
   uint8_t version = 0;  // The seal is the same in all, so that a mismatch can be named.
   std::optional<uint64_t> salt;
-  bool sender_opens_salted = false;
+  bool from_retired_caller = false;  // A program of release 0.2.0.
 };
 
 class Opener {
