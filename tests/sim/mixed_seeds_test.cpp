@@ -36,8 +36,22 @@ TEST(MixedSeeds, PassWithSpillsOnNarrowLinks) {
 // A volume returned to a host that had kept its proof from before the switch, and split the group.
 TEST(MixedSeeds, OneThatFailedInAnUpgradePasses) {
   for (const bool host_changes : {false, true}) {
-    expect_mix_to_pass(5060, 5060,
-                       {.rollbacks = true, .upgrade = true, .host_changes = host_changes});
+    for (const bool from_format_3 : {false, true}) {
+      expect_mix_to_pass(5060, 5060,
+                         {.rollbacks = true,
+                          .upgrade = true,
+                          .host_changes = host_changes,
+                          .from_format_3 = from_format_3});
+    }
+  }
+}
+
+TEST(MixedSeeds, EvenOnesPassWithAnUpgradeFromFormat3) {
+  for (uint64_t seed = 2; seed <= 40; seed += 2) {
+    expect_mix_to_pass(
+        seed, seed,
+        {.rollbacks = true, .upgrade = true, .host_changes = true, .from_format_3 = true});
+    expect_mix_to_pass(seed, seed, {.upgrade = true, .spills = true, .from_format_3 = true});
   }
 }
 

@@ -7,7 +7,11 @@ namespace {
 
 class Upgrade : public Scenario {
  protected:
-  [[nodiscard]] virtual uint8_t first_format() const { return kPreviousFormat; }
+  static uint8_t first_format() {
+    const std::string_view suite =
+        testing::UnitTest::GetInstance()->current_test_info()->test_suite_name();
+    return suite.find("FromFormat3") != std::string_view::npos ? kOldestFormat : kPreviousFormat;
+  }
   void SetUp() override {
     setup.format = first_format();
     setup.settings.retained_bytes = 8 * kKiB;
@@ -33,9 +37,10 @@ class Upgrade : public Scenario {
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Upgrade, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(SeedsFromFormat3, Upgrade, kScriptSeeds);
 
 TEST_P(Upgrade, NeitherRestartsNorAWipedReplicaChangeTheFormat) {
-  for (const uint8_t format : {kPreviousFormat, kLogFormat}) {
+  for (const uint8_t format : {first_format(), kLogFormat}) {
     if (format == kLogFormat) world->switch_format();
     checkpoint_all();
     node(b).wipe();
@@ -49,9 +54,7 @@ TEST_P(Upgrade, NeitherRestartsNorAWipedReplicaChangeTheFormat) {
   }
 }
 
-class UpgradeFromFormat3 : public Upgrade {
-  [[nodiscard]] uint8_t first_format() const override { return kOldestFormat; }
-};
+class UpgradeFromFormat3 : public Upgrade {};
 INSTANTIATE_TEST_SUITE_P(Seeds, UpgradeFromFormat3, kScriptSeeds);
 
 TEST_P(UpgradeFromFormat3, ThePreviousReleasesSwitchLeavesTheWayBackToIt) {
@@ -71,7 +74,7 @@ TEST_P(Upgrade, TheSwitchWaitsForAMemberThatIsDown) {
   node(b).pledge(kLogFormat);
   wait(2s);
   EXPECT_EQ(report(a).pledged, kLogFormat);
-  EXPECT_EQ(report(a).format, kPreviousFormat);
+  EXPECT_EQ(report(a).format, first_format());
   world->expect_progress();
   node(e).start();
   await_all_switched();
@@ -82,7 +85,7 @@ TEST_P(Upgrade, AMemberThatGoesBackJustAsTheSwitchIsAskedForHoldsItUpAndStillCou
   node(a).pledge(kLogFormat);
   node(e).install(kPreviousFormat);
   wait(1s);
-  EXPECT_TRUE(all_have(&replica::Report::format, kPreviousFormat));
+  EXPECT_TRUE(all_have(&replica::Report::format, first_format()));
   for (const ReplicaId id : {a, b}) node(id).kill();
   world->expect_progress();
   node(e).install(kLogFormat);
@@ -106,7 +109,7 @@ TEST_P(Upgrade, ASwitchThatWasNeverCommittedIsTruncated) {
   await_all_ready();
   steer_to(a);
   world->expect_progress();
-  EXPECT_TRUE(all_have(&replica::Report::format, kPreviousFormat));
+  EXPECT_TRUE(all_have(&replica::Report::format, first_format()));
   node(e).install(kLogFormat);
   await_all_switched();
 }
@@ -137,6 +140,22 @@ TEST(UpgradeSeeds, PassWithMixedReleases) {
 TEST(UpgradeSeeds, PassWhileEventsMove) {
   for (uint64_t seed = 1; seed <= 40; ++seed) {
     EXPECT_EQ(run_move_seed(seed, 0, Plot::kUpgrade).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
+// The odd seeds of the tests above begin there anyway.
+TEST(UpgradeSeeds, EvenOnesPassFromFormat3) {
+  for (uint64_t seed = 2; seed <= 60; seed += 2) {
+    const Hardship hardship{.rollbacks = seed % 4 == 0, .upgrade = true, .from_format_3 = true};
+    EXPECT_EQ(run_seed(seed, 0, hardship).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
+TEST(UpgradeSeeds, EvenOnesPassFromFormat3WhileEventsMove) {
+  for (uint64_t seed = 2; seed <= 40; seed += 2) {
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kUpgrade, /*from_format_3=*/true).violation,
+              std::nullopt)
+        << "seed " << seed;
   }
 }
 

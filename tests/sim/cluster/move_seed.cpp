@@ -423,9 +423,9 @@ class Story {
 
 }  // namespace
 
-Outcome run_move_seed(uint64_t seed, int verbosity, Plot plot) {
+Outcome run_move_seed(uint64_t seed, int verbosity, Plot plot, bool from_format_3) {
   Random random(seed);
-  const uint8_t older = seed % 2 == 0 ? kPreviousFormat : kOldestFormat;
+  const uint8_t older = older_format(seed, from_format_3);
   try {
     return Story(random, verbosity, plot, plot == Plot::kUpgrade ? older : kLogFormat).play();
   } catch (const std::exception& error) {

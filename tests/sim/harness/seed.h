@@ -5,6 +5,7 @@
 #include <string>
 
 #include "tessera/base/time.h"
+#include "tessera/replication/wire/request.h"
 
 namespace tessera::sim {
 
@@ -27,7 +28,13 @@ struct Hardship {
   bool spills = false;        // Replicas have room to spill, and so need fewer snapshots.
   bool recordings =
       false;  // All of the first seconds' datagrams come again, after all have restarted.
+  bool from_format_3 = false;  // With `upgrade`, as older_format.
 };
+
+// In which an upgrade begins. Even seeds take the previous release's, unless they are told not to.
+constexpr uint8_t older_format(uint64_t seed, bool from_format_3) {
+  return seed % 2 == 0 && !from_format_3 ? kPreviousFormat : kOldestFormat;
+}
 
 // Draws settings, weather, load and faults from the seed, and checks all that happens.
 Outcome run_seed(uint64_t seed, int verbosity = 0, const Hardship& hardship = {});

@@ -27,6 +27,7 @@ struct Options {
   bool rollbacks = false;
   bool clocks = false;
   bool upgrade = false;
+  bool from_format_3 = false;
   bool host_changes = false;
   bool spills = false;
   bool moves = false;
@@ -63,13 +64,16 @@ void work(const Options& options, Totals& totals) {
                           options.clocks,
                           options.upgrade,
                           options.host_changes,
-                          options.spills};
+                          options.spills,
+                          /*recordings=*/false,
+                          options.from_format_3};
   for (uint64_t offset = totals.taken++; offset < options.count; offset = totals.taken++) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
     reached_marks().clear();
-    const Outcome outcome = options.moves ? run_move_seed(seed, options.verbosity, options.plot)
-                                          : run_seed(seed, options.verbosity, hardship);
+    const Outcome outcome =
+        options.moves ? run_move_seed(seed, options.verbosity, options.plot, options.from_format_3)
+                      : run_seed(seed, options.verbosity, hardship);
 
     const std::lock_guard lock(totals.mutex);
     ++totals.seeds;
@@ -119,6 +123,8 @@ int main(int argc, char** argv) {
   app.add_flag("--host-changes", options.host_changes, "Volumes return to hosts that they had left")
       ->needs("--rollbacks");
   app.add_flag("--upgrade", options.upgrade, "Two releases are mixed, and the format is switched");
+  app.add_flag("--from-format-3", options.from_format_3, "Even seeds too, as the odd ones do")
+      ->needs("--upgrade");
   app.add_flag("--clocks", options.clocks, "All clocks step, and whole groups are out for seconds");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
   using tessera::sim::Plot;
