@@ -31,4 +31,4 @@ its first entry. A group that has applied nothing now shows `waiting`.
 
 **Write-offs before the switch** still work as they did. Making them wait would deadlock a cluster with a group that never started, since the switch needs every group.
 
-**What is left.** A group that was written off under the old rules cannot learn of the new one while it is cut off. Bans, forfeits and returns stay in `compat` for such groups.
+**What is left.** A group that was written off under the old rules cannot learn of it while it is cut off. This release [has it wait](bugs/written-off-group-of-format-3-sells-on.md), but an earlier one sells on. Bans, forfeits and returns stay in `compat` for such groups.

@@ -11,4 +11,9 @@ An outside tester (a model) found it, with the script `upgrade-5`.
 A second way into the same trap turned up while reading. In format 3, two groups that had never started each blocked the other's write-off, because every other group had to answer.
 Now a silent group that has never begun is passed over. If it has a live event, which may have moved on to the other, the write-off needs `--accept-loss`.
 
-**Test.** The last three tests of `scenarios.write_offs`. A group that 0.3.0 has already enrolled must still reach group 0 to retire, and `scenarios.previous_release.a_waiting_group_that_its_switch_has_enrolled_can_be_written_off` is expected to fail.
+**Groups that 0.3.0 has already enrolled.** No entry of format 4 can write off a group that has begun. From format 5, group 0 does so if it has no live event there and has never been sent the group's addresses, which come with every step, `Enlist` included.
+The command also asks the other groups for such events. It takes no `--accept-loss`, because a group that began in format 3 and was switched while cut off looks the same, and would sell on.
+The switch needed every group, and the write-off needs the switch. So `upgrade finish` passes over such a group if it is silent, and fails only at its end.
+An operator who tried to move an event from group 0 to the waiting group has given group 0 its addresses. That group must still reach group 0 to retire.
+
+**Test.** `scenarios.write_offs`, and `Enrolment.AnOperatorsNoteIsUndoneOnlyForAGroupThatNeverCameAndHasNoEvent`.

@@ -1,19 +1,27 @@
-# A written-off group of format 3 sells on (open)
+# A written-off group of format 3 sold on
 
 An outside tester (a model) found it.
 
-**How it showed.** A group that began in format 3 is written off while it runs and cannot reach group 0. It goes on selling to hosts with an older cluster file. It can also move an event to a group that is added later in format 3, or take one in.
+**How it showed.** A group that began in format 3 was written off while it ran and could not reach group 0. It went on selling to hosts with an older cluster file, and could move an event to a group that was added later. No backup had those sales.
 
-**Cause.** Such a group never waited for group 0, and keeps no record of having been heard. So it cannot tell itself from a healthy group that is cut off, which must go on selling.
+**Cause.** Such a group never waited for group 0, and kept no record of having been heard. So it could not tell itself from a healthy group that is cut off, which must go on selling.
 
-**Fix.** None is complete. A write-off that would archive a live event needs `--accept-loss`. The command now also looks again when it is done, and fails if an event has moved into the group meanwhile.
+**Fix.** It now keeps that record. Once group 0 has noted it, which rules out a write-off, the group logs a receipt: a step to itself that carries its own number with no addresses. Earlier releases store that alike and make no use of it, so it needs no switch.
+Without a receipt, a replica applies each entry as before, but tells the caller to wait, as a waiting group does. It also begins no move, and accepts none. An operator can still export and archive the events.
+Any upgraded replica asks for the receipt, since its leader may be older. `restore` writes one.
 
-| Considered | Why not |
+| Rejected | Why |
 |---|---|
 | The group asks the other groups too | It may be cut off from them as well |
-| A replica of format 3 serves only once group 0 has answered it | A restart would then need group 0, though a group that is down must stop only its own sales. And the machines of a group that was given up are not upgraded |
-| Each group that is added later gets the bans | The event sells on in the written-off group instead, so the same sales are lost |
+| Ask group 0 at every start, and keep the answer in memory | Every restart would need group 0 |
+| Keep the answer in a local file | A rebuilt replica would need group 0 |
+| Refuse the write in the log | Replicas of 0.3.0 would apply it, and differ |
+| Take group 0's addresses in the group's state for a receipt | A move from group 0 puts them there too, and the group can still be written off |
+| Each group that is added later gets the bans | The event sells on in the written-off group instead |
 
-`upgrade finish` ends the risk for every group that it switches.
+**Cost.** A group of format 3 needs group 0 once after its upgrade. If every replica is upgraded while group 0 is out of reach, it confirms nothing until group 0 answers or `upgrade finish` has run.
 
-**Test.** Two tests of `scenarios.older_groups` are expected to fail: `one_that_is_written_off_before_the_switch_and_cannot_reach_group_0_stops_selling`, and `an_event_that_is_written_off_before_the_switch_does_not_sell_in_a_later_group`.
+**What no fix reaches.** The written-off group may still run 0.3.0 or earlier, cut off with a web host of its own age. No program of this release then sees the sale.
+A newer web host could only ask group 0 before each sale, and then no group would sell while group 0 is down. [late4-3](late4-3-written-off-group-sells-outside-every-backup.md) has the argument.
+
+**Tests.** `scenarios.unheard.*`, and `Enrolment.AGroupOfFormat3AppliesAsBeforeButAnswersOnlyWithItsReceipt`. `nor_does_one_sell_that_the_previous_release_still_runs` is expected to fail.

@@ -1,14 +1,14 @@
-"""Groups that began before format 4 sell without group 0's acceptance, and can be written off."""
+"""Groups of format 3 that the previous release runs sell unheard, and can be written off."""
 
 import re
 import shutil
 import signal
 import socket
 
-import scenario
 from groups_test import copy_folder, deaf_file, refused, write_off_the_last
+from previous_release_test import OLD, main
 from rig import Cluster, addresses, ip_of, port_of, tessera
-from scenario import PATIENCE_S, eventually, known_issue, promise, within
+from scenario import PATIENCE_S, eventually, promise, within
 
 
 def init_older(groups, **changed):
@@ -24,7 +24,7 @@ def test_a_group_that_no_file_has_is_written_off_with_its_events_only_if_asked()
     deaf = deaf_file(whole)
     whole.start(0, 0, file=cluster.file)
     whole.start(1, 0, file=cluster.file)
-    whole.start(2, 0, file=deaf)
+    whole.start(2, 0, file=deaf, program=OLD)
     whole.wait_ready()
     for name in ("lost", "emigrant"):
         whole("event", "create", name, "--grid", "1x1x5", "--group", 2)
@@ -50,7 +50,7 @@ def bring_back_a_written_off_group():
     behind = copy_folder(cluster, "behind")
     deaf = deaf_file(cluster)
     cluster.start(0, 0)
-    cluster.start(1, 0, file=deaf)
+    cluster.start(1, 0, file=deaf, program=OLD)
     cluster.wait_ready()
     event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
     cluster.sell(event, 1)
@@ -119,10 +119,13 @@ def test_a_written_off_group_that_is_given_the_new_file_stops_selling():
     deaf = deaf_file(cluster)
     its_own = shutil.copy(deaf, cluster.folder / "its-own.toml")
     cluster.start(0, 0)
-    cluster.start(1, 0, file=its_own)
+    cluster.start(1, 0, file=its_own, program=OLD)
     cluster.wait_ready()
     event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
+    cluster.stop((1, 0))
+    cluster.start(1, 0, file=its_own)
     write_off_the_last(cluster, 1)
+    eventually(lambda: "serving" in cluster.log(1, 0).partition("serving")[2], "its second start")
     shutil.copy(cluster.file, its_own)
     promise(within(30, lambda: "group_closed" in cluster(
         "event", "pin", event, "--json", file=deaf, check=False).stdout), "it has not heard")
@@ -141,7 +144,7 @@ def write_off_a_group_that_runs_on():
     deaf = deaf_file(cluster)
     cluster.start(0, 0)
     cluster.start(1, 0, file=listed)
-    cluster.start(2, 0, file=deaf)
+    cluster.start(2, 0, file=deaf, program=OLD)
     cluster.wait_ready()
     event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 2)["event"]
     cluster.sell(event, 1)
@@ -165,7 +168,7 @@ def test_a_write_off_that_comes_too_late_shuts_no_event_out():
     deaf, blind = cluster.folder / "deaf.toml", cluster.folder / "blind.toml"
     deaf.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(9, 1)))
     blind.write_text(cluster.file.read_text().replace(addresses(2, 1), addresses(8, 1)))
-    cluster.start(2, 0, file=deaf)
+    cluster.start(2, 0, file=deaf, program=OLD)
     cluster.start_all()
     cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 2)
     with socket.socket(type=socket.SOCK_DGRAM) as stand_in:
@@ -186,12 +189,16 @@ def test_a_write_off_that_comes_too_late_shuts_no_event_out():
     promise(done.returncode == 0, done)
 
 
-def move_a_written_off_event_to_a_later_group():
-    cluster, deaf, event = write_off_a_group_that_runs_on()
+def add_a_later_group(cluster, deaf):
     cluster("add-group", addresses(3, 1))
     cluster.start_all()
     text = cluster.file.read_text()
     deaf.write_text(deaf.read_text() + text[text.rindex("[[group]]"):])
+
+
+def move_a_written_off_event_to_a_later_group():
+    cluster, deaf, event = write_off_a_group_that_runs_on()
+    add_a_later_group(cluster, deaf)
 
     def move():
         return cluster("event", "move", event, "--to", 3, file=deaf, check=False).returncode == 0
@@ -225,14 +232,14 @@ def test_a_written_off_group_sells_only_the_immigrants_that_the_cluster_still_ha
     deaf = deaf_file(cluster)
     cluster.start(0, 0)
     cluster.start(1, 0, file=listed)
-    cluster.start(2, 0, file=deaf)
+    cluster.start(2, 0, file=deaf, program=OLD)
     cluster.wait_ready()
     early, late = (cluster.json("event", "create", name, "--grid", "1x1x500", "--group", 1)["event"]
                    for name in ("early", "late"))
     cluster("event", "move", early, "--to", 2, "--pin")
     cluster.stop((2, 0))
     write_off_the_last(cluster, 2)
-    cluster.start(2, 0, file=deaf)
+    cluster.start(2, 0, file=deaf, program=OLD)
     behind.wait_ready()
     behind("event", "move", late, "--to", 2, "--pin")
     cluster.stop((2, 0))
@@ -257,25 +264,14 @@ def test_a_written_off_group_that_came_back_and_died_is_written_off_again():
         "group", "retire", 1, check=False).stderr), "its next return goes unheard")
 
 
-@known_issue
-def test_one_that_is_written_off_before_the_switch_and_cannot_reach_group_0_stops_selling():
-    cluster, deaf, event = write_off_a_group_that_runs_on()
-    done = cluster("hold", event, "--buyer", 2, "--best", 1, file=deaf, check=False)
-    promise(done.returncode != 0, "it holds a seat of an event that was archived")
-
-
-@known_issue
-def test_an_event_that_is_written_off_before_the_switch_does_not_sell_in_a_later_group():
-    cluster, deaf, event = move_a_written_off_event_to_a_later_group()
-    done = cluster("hold", event, "--buyer", 2, "--best", 1, file=deaf, check=False)
-    promise(done.returncode != 0, "it holds a seat of an event that was archived")
-
-
 def test_the_switch_enrols_a_group_that_has_never_reached_group_0():
     cluster = init_older(groups=2)
-    cluster.start(1, 0, file=deaf_file(cluster))
+    cluster.start(1, 0, file=deaf_file(cluster), program=OLD)
     cluster.start_all()
     cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    cluster.stop((1, 0))
+    cluster.start(1, 0, file=deaf_file(cluster))
+    eventually(lambda: "until it has reached group 0" in cluster.log(1, 0), "its upgrade")
     cluster("upgrade", "finish")
     cluster.sell("gala", 1)
     cluster.stop((1, 0))
@@ -296,4 +292,4 @@ def test_the_switch_leaves_out_a_written_off_group_whose_events_stay_there():
 
 
 if __name__ == "__main__":
-    scenario.main()
+    main()

@@ -24,7 +24,7 @@ def test_a_replaced_older_segment_stops_its_replica():
 
 
 @scenario.known_issue
-def test_restored_holds_end_although_their_group_gets_only_reads():
+def test_restored_holds_end_although_their_cluster_gets_only_reads():
     old = Cluster.up(replicas=1, **SMALL_LOG)
     old("event", "create", "gala", "--grid", "1x1x1", "--hold-time", "4s")
     old("hold", "gala", "--buyer", 1, "--best", 1)

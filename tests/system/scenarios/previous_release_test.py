@@ -17,7 +17,6 @@ from pathlib import Path
 import scenario
 from rig import PROGRAM as NEW, Cluster, addresses, settings, tessera
 from scenario import PATIENCE_S, eventually, promise
-from write_offs_test import finish_the_upgrade_beside_a_waiting_group
 
 OLD = Path(os.environ.get("TESSERA_PREVIOUS") or scenario.ROOT / "build/previous/bin/tessera")
 GROUPS = (0, 1)
@@ -371,11 +370,6 @@ def main():
         sys.exit(scenario.SKIPPED)
     os.environ["TESSERA_PREVIOUS"] = str(OLD.absolute())
     scenario.main()
-
-
-@scenario.known_issue
-def test_a_waiting_group_that_its_switch_has_enrolled_can_be_written_off():
-    finish_the_upgrade_beside_a_waiting_group(4, program=OLD)
 
 
 if __name__ == "__main__":

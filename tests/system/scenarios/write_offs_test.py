@@ -2,8 +2,8 @@
 
 import shutil
 
-import scenario
-from groups_test import deaf_file, states
+from groups_test import copy_folder, deaf_file, states
+from previous_release_test import OLD, main
 from rig import Cluster, addresses, drop, ip_of
 from scenario import eventually, promise
 
@@ -27,7 +27,7 @@ def test_a_group_that_was_added_during_the_switch_and_has_sold_needs_accept_loss
     drop()
     deaf = cluster.folder / "deaf.toml"
     deaf.write_text(cluster.file.read_text().replace("127.1.0.", "127.1.9."))
-    cluster.start(1, 0, file=deaf)
+    cluster.start(1, 0, file=deaf, program=OLD)  # This release would sell nothing.
     eventually(lambda: [group["format"] > 3 for group in cluster.json("status", check=False)[
         "groups"]] == [True, False], "group 0 to switch alone")
     event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
@@ -45,12 +45,12 @@ def test_a_group_that_was_added_during_the_switch_and_has_sold_needs_accept_loss
     cluster("backup", "saved")
 
 
-def finish_the_upgrade_beside_a_waiting_group(log_format, **options):
+def finish_the_upgrade_beside_a_waiting_group(log_format):
     cluster = Cluster.init(groups=2, replicas=1, flags=("--log-format", log_format))
     cluster.start(0, 0)
     cluster.start(1, 0, file=deaf_file(cluster))
     eventually(lambda: states(cluster) == ["open", "waiting"], "the groups")
-    cluster("upgrade", "finish", **options)
+    cluster("upgrade", "finish")
     cluster.stop((1, 0))
     forget(cluster, 1)
     done = cluster("group", "retire", 1, check=False)
@@ -66,6 +66,51 @@ def test_a_waiting_group_can_be_written_off_after_a_repeat_of_the_switch():
     finish_the_upgrade_beside_a_waiting_group(5)
 
 
+def enrol_a_waiting_group():
+    """The previous release does, and runs both groups. Then group 0 is upgraded."""
+    cluster = Cluster.init(groups=2, replicas=1, flags=("--log-format", 4))
+    cluster.start(0, 0, program=OLD)
+    cluster.start(1, 0, file=deaf_file(cluster), program=OLD)
+    eventually(lambda: states(cluster) == ["open", "waiting"], "the groups")
+    cluster("upgrade", "finish", program=OLD)
+    cluster.stop((0, 0))
+    cluster.start(0, 0)
+    eventually(lambda: states(cluster) == ["open", "waiting"], "group 0")
+    return cluster
+
+
+def test_a_waiting_group_that_the_previous_release_enrolled_is_written_off_after_the_switch():
+    cluster = enrol_a_waiting_group()
+    cluster.stop((1, 0))
+    short = copy_folder(cluster, "short")
+    forget(short, 1)
+    done = short("group", "retire", 1, check=False)
+    promise(done.returncode == 1 and "upgrade finish" in done.stderr, done)
+    done = cluster("upgrade", "finish", check=False)
+    promise("Group 0 has switched" in done.stdout and "group retire 1" in done.stderr, done)
+    promise("written off" in short("group", "retire", 1).stdout, "it is not written off")
+    short("upgrade", "finish")
+    short("backup", "saved")
+    # If it reaches group 0 after all, it is turned away.
+    cluster.start(1, 0)
+    eventually(lambda: states(cluster)[1:] in (["retiring"], ["closed"], ["retired"]), "its end")
+
+
+def test_a_waiting_group_that_has_closed_is_written_off():
+    """The previous release begins to retire it, which cannot end without group 0."""
+    cluster = enrol_a_waiting_group()
+    retiring = cluster.spawn("retire", "group", "retire", 1, "--config", cluster.file, program=OLD)
+    eventually(lambda: states(cluster) == ["open", "closed"], "the group to close")
+    retiring.kill()
+    cluster.stop((1, 0))
+    cluster.start(1, 0, file=deaf_file(cluster))
+    eventually(lambda: states(cluster) == ["open", "closed"], "its upgrade")
+    cluster("upgrade", "finish")
+    done = cluster("group", "retire", 1, check=False)
+    promise(done.returncode == 0 and "written off" in done.stdout, done)
+    cluster("backup", "saved")
+
+
 def test_a_group_is_written_off_while_another_has_never_started_either():
     cluster = Cluster.init(groups=3, replicas=1, flags=("--log-format", 3))
     cluster.start(0, 0, file=shutil.copy(cluster.file, cluster.folder / "listed.toml"))
@@ -78,4 +123,4 @@ def test_a_group_is_written_off_while_another_has_never_started_either():
 
 
 if __name__ == "__main__":
-    scenario.main()
+    main()

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "tessera/compat/moves/unheard.h"
 #include "tessera/tickets/moves/custody.h"
 #include "tessera/tickets/moves/seal.h"
 #include "tessera/tickets/service/ticket_service.h"
@@ -95,6 +96,37 @@ TEST_F(Enrolment, Group0KnowsWhichGroupsCannotHaveSold) {
   ASSERT_EQ(upgraded.ask(api::ClaimGroup{{2, {"b:1"}}, 5}), ok_);
   EXPECT_EQ(waits(upgraded, 1), invalid_);
   EXPECT_EQ(waits(upgraded, 2), ok_);
+}
+
+TEST_F(Enrolment, AnOperatorsNoteIsUndoneOnlyForAGroupThatNeverCameAndHasNoEvent) {
+  GroupLog heir(0, 4);
+  for (const GroupId group : {1, 2, 3}) ASSERT_EQ(heir.ask(api::NoteGroups{group, 4, true}), ok_);
+  heir.ask(api::ReserveEvent{.name = "gala", .group = 2, .group_count = 4});
+  api::MoveStep enlist = letter_with(moves::Enlist{3}, 4);
+  enlist.groups = {{3, {"a:1"}}};
+  ASSERT_EQ(heir.ask(enlist), taken_);
+  const api::Result too_late = api::Status::kNameTaken;
+  EXPECT_EQ(heir.ask(api::WriteOffGroup{1}), too_late);
+  heir.format = 5;
+  EXPECT_EQ(heir.ask(api::WriteOffGroup{2}), too_late);
+  EXPECT_EQ(heir.ask(api::WriteOffGroup{3}), too_late);
+  EXPECT_EQ(heir.ask(api::WriteOffGroup{1}), ok_);
+  EXPECT_EQ(heir.take(moves::Enlist{1}), refused_);
+}
+
+TEST_F(Enrolment, AGroupOfFormat3AppliesAsBeforeButAnswersOnlyWithItsReceipt) {
+  GroupLog log(1, 3);
+  GroupLog earlier(1, 3);
+  log.service->await_receipt();
+  EXPECT_EQ(log.create(), (api::Result{api::Elsewhere{.group = 1, .underway = true}}));
+  EXPECT_EQ(earlier.create(), ok_);
+  EXPECT_EQ(log.service->state_digest(), earlier.service->state_digest());
+  api::MoveStep receipt = letter_with(moves::NoteHomes{1}, 3);
+  receipt.groups = {moves::format_3::receipt_of(1)};
+  ASSERT_EQ(log.ask(receipt), taken_);
+  log.restart();
+  log.service->await_receipt();
+  EXPECT_EQ(log.create(), ok_);
 }
 
 TEST_F(Enrolment, TheHeirRepeatsTheRefusalsOfAnEventThatItCreates) {

@@ -79,13 +79,16 @@ bool has_forfeited(const Holdings& holdings, api::EventId event) {
          std::ranges::count(stored.forfeited, event) > 0;
 }
 
-bool is_forfeit(const Holdings& holdings, const Request& request) {
-  if (!has_forfeited(holdings, request.scope)) return false;
+bool winds_up(const Request& request) {
   const auto command = decode<api::Command>(request.command);
-  const auto winds_up = []<class T>(const T&) {
+  const auto is_listed = []<class T>(const T&) {
     return api::OneOf<T, api::Pause, api::ErasePayload, api::Archive>;
   };
-  return command && !std::visit(winds_up, *command);
+  return !command || std::visit(is_listed, *command);
+}
+
+bool is_forfeit(const Holdings& holdings, const Request& request) {
+  return has_forfeited(holdings, request.scope) && !winds_up(request);
 }
 
 void require_no_escape(std::span<const Stake> stakes, const Stake& best) {

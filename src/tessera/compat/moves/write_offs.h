@@ -38,7 +38,9 @@ api::Status hear_of(Holdings& holdings, const api::WriteOffGroup& command);
 bool is_banned(const Standing& standing, GroupId source, api::EventId event);
 // Such an event neither sells nor leaves.
 bool has_forfeited(const Holdings& holdings, api::EventId event);
-// Whether the write is to such an event, and is none of Pause, ErasePayload and Archive.
+// Whether it is a Pause, an ErasePayload or an Archive, or no command at all.
+bool winds_up(const Request& request);
+// Whether the write is to such an event, and is none of those.
 bool is_forfeit(const Holdings& holdings, const Request& request);
 // Throws std::runtime_error if a backup's stakes in one event show that it has escaped its bans.
 void require_no_escape(std::span<const Stake> stakes, const Stake& best);

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "tessera/compat/moves/unheard.h"
+#include "tessera/tickets/moves/steps.h"
+
 namespace tessera::server {
 namespace {
 
@@ -10,10 +13,18 @@ constexpr Duration kWrittenOffGap = 10s;
 
 }  // namespace
 
-void GroupNotes::poll(client::EmbeddedClient& client, Instant now) {
-  if (now < due_) return;
+GroupNotes::GroupNotes(api::NoteGroups note, api::MoveStep step)
+    : note_(note), receipt_(std::move(step)) {
+  receipt_.step = encode(moves::Step{moves::NoteHomes{note.from}});
+  receipt_.groups = {moves::format_3::receipt_of(note.from)};
+}
+
+bool GroupNotes::poll(client::EmbeddedClient& client, bool unheard, Instant now) {
+  if (now < due_ || (std::holds_alternative<api::MoveStep>(next_.command) && !unheard))
+    return false;
   due_ = kNever;
   client.submit(next_, [this, now](client::Reply&& reply) { follow(reply, now); });
+  return true;
 }
 
 void GroupNotes::follow(const client::Reply& reply, Instant asked) {
@@ -27,6 +38,10 @@ void GroupNotes::follow(const client::Reply& reply, Instant asked) {
     spdlog::warn("this group was written off. Export and archive its events, and it retires");
     listed_ = 0;
     go_on({own, api::WriteOffGroup{note_.from}});
+  } else if (std::holds_alternative<api::NoteGroups>(next_.command)) {
+    if (reply.outcome == client::Outcome::kDone) go_on({own, receipt_});
+  } else if (reply.get<api::StepTaken>() != nullptr) {
+    spdlog::info("group 0 has this group on record, so it can no longer be written off");
   } else if (std::holds_alternative<api::WriteOffGroup>(next_.command)) {
     go_on({.command = api::ListEvents{listed_}});
   } else if (const auto* page = reply.get<api::EventPage>()) {

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "tessera/compat/client/older_groups.h"
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/replacements.h"
 #include "tessera/frontends/cli/sale_session.h"
@@ -94,6 +95,7 @@ class GroupSession {
   // Until the group is retired, or for kDraining until it is empty.
   void await(GroupState state) {
     Instant progressed = net::now();
+    bool forgiven = false;  // A failed move, since an event last left.
     for (api::GroupInfo last;; std::this_thread::sleep_for(kLookGap)) {
       const api::GroupInfo info = call(api::ReadGroup{}).as<api::GroupInfo>();
       if (info.state == GroupState::kRetired ||
@@ -112,7 +114,12 @@ class GroupSession {
         fmt::print(stderr, "A backup is under way. Events leave group {} once it ends.\n", group_);
       if (info.events != last.events || info.state != last.state || info.moving > 0 || backup)
         progressed = net::now();
-      if (net::now() > progressed + kStuckAfter) throw std::runtime_error(explain(info));
+      forgiven &= info.events == last.events;
+      if (net::now() > progressed + kStuckAfter) {
+        if (std::exchange(forgiven, true) || !moves_again(info))
+          throw std::runtime_error(explain(info));
+        progressed = net::now();
+      }
       last = info;
     }
   }
@@ -124,6 +131,13 @@ class GroupSession {
     if (!reply.result) throw std::runtime_error(fmt::format("group {} does not answer", group_));
     throw std::runtime_error(
         reply.detail.empty() ? fmt::format("group {} has closed for good", group_) : reply.detail);
+  }
+
+  // After a move has failed, a group counts none as under way until its state is set again.
+  bool moves_again(const api::GroupInfo& info) {
+    if (info.problem == api::MoveProblem::kNone || info.state > GroupState::kRetiring) return false;
+    set(info.state);
+    return call(api::ReadGroup{}).as<api::GroupInfo>().moving > 0;
   }
 
   [[nodiscard]] std::string explain(const api::GroupInfo& info) const {
@@ -156,10 +170,14 @@ void drain(const GroupFlags& flags) {
              flags.no_wait ? "is giving up its events" : "has no events", flags.group);
 }
 
-void write_off(const GroupFlags& flags, GroupSession& session) {
+void write_off(const GroupFlags& flags, GroupSession& session, bool only_enrolled) {
   size_t lost = 0;
   config::edit_cluster(flags.cluster.file, [&](config::Cluster& cluster) {
-    lost = client::write_off(session.client(), cluster, flags.group, flags.accept_loss);
+    if (only_enrolled) {
+      client::write_off_enrolled(session.client(), cluster, flags.group);
+    } else {
+      lost = client::write_off(session.client(), cluster, flags.group, flags.accept_loss);
+    }
     if (flags.group == cluster.groups.size()) cluster.groups.emplace_back();
     cluster.groups.at(flags.group) = {.retired = true};
   });
@@ -240,12 +258,15 @@ void retire(const GroupFlags& flags) {
   // One that was written off may have come back, taken events in, and gone again.
   const bool written_off = std::ranges::count(roster.written_off, flags.group) > 0;
   if (!marked || written_off || std::ranges::count(roster.closed, flags.group) == 0) {
-    const bool has_run = !written_off && std::ranges::count(roster.begun, flags.group) > 0;
+    const bool only_enrolled = client::is_only_enrolled(session.client(), roster, flags.group);
+    const bool has_run =
+        !written_off && !only_enrolled && std::ranges::count(roster.begun, flags.group) > 0;
     if (flags.group > before.groups.size() || (!listed && has_run)) {
       client::require_every_group(session.client(), before);
       config::name_of(before, flags.group, 0);
     }
-    if (!listed || marked || (!has_run && !session.runs())) return write_off(flags, session);
+    if (!listed || marked || (!has_run && !session.runs()))
+      return write_off(flags, session, only_enrolled);
     // The file is to be given to every host. Its lock waits out an add-group.
     config::edit_cluster(flags.cluster.file, [&](const config::Cluster& cluster) {
       client::require_every_group(session.client(), cluster);

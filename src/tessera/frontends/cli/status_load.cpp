@@ -46,7 +46,8 @@ uint64_t number(const json::Value& item, std::string_view key) {
 json::Array describe_loads(const std::map<GroupId, GroupStatus>& loads, const ClusterFlags& flags) {
   json::Array groups;
   for (const auto& [group, status] : loads) {
-    json::Object described{{"group", group}, {"format", status.format}};
+    json::Object described{
+        {"group", group}, {"format", status.format}, {"standby", status.load.spare}};
     json::write_load(described, status.load);
     groups.push_back(std::move(described));
   }
@@ -69,6 +70,12 @@ void print_loads(const json::Array& groups) {
       hottest.insert(
           {number(event, "requests_per_s"), {number(group, "group"), &event.as_object()}});
     }
+  }
+  for (const json::Value& group : groups) {
+    if (!group.at("standby").as_bool()) continue;
+    fmt::print(
+        "Group {} was restored, and its holds stand still until the cluster's first write.\n",
+        number(group, "group"));
   }
   if (hottest.empty()) return;
   constexpr std::string_view kEvent = "{:<16} {:>5} {:>10}  {:<17} {}\n";

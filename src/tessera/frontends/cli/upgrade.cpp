@@ -17,7 +17,8 @@ void finish_upgrade(const ClusterFlags& flags) {
       client::load_options(flags.file, KeyKind::kOperator, flags.key_folder());
   client::Client staff(options);
   admin::Client replicas(options.cluster, options.keys);
-  std::vector<GroupId> groups = client::enrol_older_groups(staff, options.cluster);
+  std::vector<GroupId> groups =
+      client::enrol_older_groups(staff, options.cluster, /*for_switch=*/true);
   std::erase_if(groups, [&](GroupId group) {
     return admin::format_of(replicas, group, kSwitchPatience) == kLogFormat;
   });
@@ -40,7 +41,7 @@ void finish_upgrade(const ClusterFlags& flags) {
     std::fflush(stdout);
   }
   // One that was added just before has the old format, and makes this fail.
-  client::enrol_older_groups(staff, options.cluster);
+  client::enrol_older_groups(staff, options.cluster, /*for_switch=*/false);
   fmt::print("The upgrade is finished: every group runs format {}.\n", kLogFormat);
 }
 

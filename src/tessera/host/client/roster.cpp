@@ -87,14 +87,19 @@ bool send_write_off(Client& client, GroupId to, const api::WriteOffGroup& comman
           : fmt::format("group {} does not answer. Repeat the command", to));
 }
 
-size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bool accept_loss) {
-  const api::Roster roster = read_roster(client);
+void require_addresses(const api::Roster& roster, const config::Cluster& file,
+                       std::optional<GroupId> but) {
   for (const GroupId group : roster.begun) {
-    if ((group < file.groups.size() && !file.groups[group].retired) || roster.is_gone(group))
-      continue;
+    const bool is_listed = group < file.groups.size() && !file.groups[group].retired;
+    if (is_listed || roster.is_gone(group) || group == but) continue;
     throw std::runtime_error(fmt::format(
         "group {} has run, but this cluster file lacks its addresses. Use the newest file", group));
   }
+}
+
+size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bool accept_loss) {
+  const api::Roster roster = read_roster(client);
+  require_addresses(roster, file);
   const bool is_known = absent < std::max<size_t>(roster.count, file.groups.size());
   if (is_known && !roster.is_gone(absent)) {
     // It has never sold if group 0's record or its own word says that it waits to be accepted.

@@ -17,7 +17,9 @@ class DigestingService final : public Service {
   static constexpr size_t kMaxWaitingDigests = 64;
 
   DigestingService(std::unique_ptr<service::TicketService> service, Index applied)
-      : service_(std::move(service)), applied_(applied) {}
+      : service_(std::move(service)), applied_(applied) {
+    service_->await_receipt();
+  }
 
   void begin_entry(const EntryStart& entry) override;
   void expect(std::span<const Request> requests) override { service_->expect(requests); }

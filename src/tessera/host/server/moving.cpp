@@ -6,6 +6,7 @@
 #include "tessera/compat/server/group_notes.h"
 #include "tessera/host/client/embedded_client.h"
 #include "tessera/host/server/load_watch.h"
+#include "tessera/host/server/takeover.h"
 #include "tessera/tickets/moves/mover.h"
 #include "tessera/tickets/moves/seal.h"
 
@@ -22,13 +23,14 @@ client::Options client_options(const Options& options) {
           .own_group = options.group};
 }
 
+Uid seal_of(const config::Keys& keys) {
+  return moves::seal_of(keys.replica.value_or(config::Secret{}));
+}
+
 class HostPorts final : public moves::MoverPorts {
  public:
   HostPorts(const Host& host, ThreadedMachine& machine, net::Mailbox& mailbox)
-      : host_(host),
-        machine_(machine),
-        mailbox_(mailbox),
-        seal_(moves::seal_of(host.options.keys.replica.value_or(config::Secret{}))) {}
+      : host_(host), machine_(machine), mailbox_(mailbox), seal_(seal_of(host.options.keys)) {}
 
   // Most movers never send anything.
   client::EmbeddedClient& client() {
@@ -77,10 +79,8 @@ class HostPorts final : public moves::MoverPorts {
 }  // namespace
 
 Screen forged_steps(const config::Keys& keys) {
-  return [pass = moves::pass_of(keys.service_secret()),
-          seal = moves::seal_of(keys.replica.value_or(config::Secret{}))](const Request& request) {
-    return moves::is_forged(request, pass, seal);
-  };
+  return [pass = moves::pass_of(keys.service_secret()), seal = seal_of(keys)](
+             const Request& request) { return moves::is_forged(request, pass, seal); };
 }
 
 void Moving::stop() {
@@ -114,7 +114,10 @@ std::jthread Moving::start(const char* name, void (Moving::*run)(const std::stop
 
 void Moving::run_mover(const std::stop_token& stop) {
   net::sharpen_timers();
-  GroupNotes notes({host_.options.group, static_cast<GroupId>(host_.whereabouts.groups().size())});
+  const config::Keys& keys = host_.options.keys;
+  GroupNotes notes({host_.options.group, static_cast<GroupId>(host_.whereabouts.groups().size())},
+                   {.pass = moves::pass_of(keys.service_secret()), .seal = seal_of(keys)});
+  Takeover takeover;
   HostPorts ports(host_, machine_, mailbox_);
   const bool leads = leading_;
   moves::Mover mover(host_.options.group, config::random_uid().low | 1,
@@ -124,9 +127,14 @@ void Moving::run_mover(const std::stop_token& stop) {
   for (;;) {
     mailbox_.run_tasks();
     if (leading_ != leads || stop.stop_requested()) return;
-    if (leads) notes.poll(ports.client(), net::now());
     const Instant due = mover.poll(net::now());
+    const moves::Agenda& agenda = mover.agenda();
+    if (leads && agenda.has_taken_over)
+      takeover.poll(ports.client(), host_.options.group, host_.whereabouts.groups(), net::now());
     const Instant next = std::min(due, ports.poll(inputs[0].revents != 0));
+    // After the client's turn, so that each answer leads to the next call at once.
+    if (leads || agenda.unheard)
+      ports.completed |= notes.poll(ports.client(), agenda.unheard, net::now());
     inputs[0].fd = ports.fd();
     mailbox_.wait(inputs, std::exchange(ports.completed, false) ? Instant{} : next);
   }

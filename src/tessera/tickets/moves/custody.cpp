@@ -1,5 +1,6 @@
 #include "tessera/tickets/moves/custody.h"
 
+#include "tessera/compat/moves/unheard.h"
 #include "tessera/tickets/inventory/catalogue.h"
 #include "tessera/tickets/moves/seal.h"
 
@@ -68,11 +69,28 @@ api::Elsewhere Custody::whereabouts(api::EventId event) const {
   if (known.stay == Stay::kFrozen) return {known.peer, known.epoch + 1, true};
   if (known.stay == Stay::kHere) {
     // Callers wait with the group. A refusal could prove false, if the heir gets the event.
-    return holdings_.standing.closed() ? api::Elsewhere{api::kHeir, known.epoch + 1}
-                                       : api::Elsewhere{group_, known.epoch, waits()};
+    return holdings_.standing.closed()
+               ? api::Elsewhere{api::kHeir, known.epoch + 1}
+               : api::Elsewhere{group_, known.epoch, waits() || is_unheard()};
   }
   if (holdings_.tenants.record_of(event) == nullptr && serves_stranger(event)) return {group_, 1};
   return {known.peer, known.epoch};
+}
+
+bool Custody::is_unheard() const { return awaits_receipt_ && format_3::is_unheard(holdings_); }
+
+std::optional<Bytes> Custody::stand_in_if_unheard(const Request& request) const {
+  if (!is_unheard()) return std::nullopt;
+  if (format_3::concerns_a_sale(request)) {
+    api::Elsewhere place = whereabouts(request.scope);
+    place.underway |= place.group == group_;
+    return encode(Result{place});
+  }
+  // As in a group that waits: its source asks again, and then keeps the event.
+  const auto command = is_step(request) ? decode<api::Command>(request.command) : std::nullopt;
+  const auto step = command ? decode<Step>(std::get<api::MoveStep>(*command).step) : std::nullopt;
+  if (step && std::holds_alternative<Open>(*step)) return encode(Result{Status::kGroupClosed});
+  return std::nullopt;
 }
 
 Status Custody::admit(const std::optional<api::Command>& command, const Request& request) const {
@@ -281,7 +299,9 @@ api::Roster Custody::roster() const {
 uint64_t Custody::note_restore() {
   Standing& standing = holdings_.standing;
   standing.change_own([](Standing::Own& own) { own.leases.clear(); });
+  // A restore has group 0 record every group.
   standing.set_waiting(false);
+  if (format_3::is_unheard(holdings_)) standing.learn(format_3::receipt_of(group_));
   Position most = 0;
   for (const auto& [event, known] : holdings_.tenants.records()) {
     Residence level = known;
@@ -301,6 +321,8 @@ Agenda Custody::agenda() const {
                 .has_backup = has_backup(),
                 .arrivals = standing.own().arrivals,
                 .groups = standing.own().groups};
+  agenda.unheard = is_unheard();
+  agenda.has_taken_over = holdings_.group.has_taken_over();
   agenda.format = api::format_as_named(holdings_.group.format());
   for (const api::EventId event : holdings_.tenants.in_transit()) {
     const Residence known = holdings_.tenants.residence_of(event);

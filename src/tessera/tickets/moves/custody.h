@@ -28,6 +28,8 @@ struct Agenda {
   uint64_t arrivals = 0;
   std::vector<api::GroupNames> groups;  // Each that it has dealt with.
   uint8_t format = 0;                   // As in api::MoveStep.
+  bool unheard = false;                 // As in compat/moves/unheard.h.
+  bool has_taken_over = false;          // It was restored, and has had a write since.
 };
 
 // The part of a group's replicated state that knows which events it has. docs/moves.md has the
@@ -36,6 +38,15 @@ class Custody {
  public:
   // Loads what the store holds. `secret` is the same in every group.
   Custody(state::Store& store, tenants::Group& group, ByteView secret);
+
+  // For a host that gets a group of format 3 its receipt: see compat/moves/unheard.h.
+  void await_receipt() { awaits_receipt_ = true; }
+  // What the caller gets in place of its answer, while the group may have been written off.
+  [[nodiscard]] std::optional<Bytes> stand_in(const Request& request) const {
+    if (!quirk::kNoEnrolment.in(request.format)) [[likely]]
+      return std::nullopt;
+    return stand_in_if_unheard(request);
+  }
 
   // Comes first for each write, and makes `stamp` what its event shows. It gives the answers that
   // are not stored: to a write that may not reach its tenant, and to a step of a move.
@@ -167,6 +178,8 @@ class Custody {
   [[nodiscard]] bool waits() const {
     return holdings_.standing.waits() && !holdings_.standing.closed();
   }
+  [[nodiscard]] bool is_unheard() const;
+  [[nodiscard]] std::optional<Bytes> stand_in_if_unheard(const Request& request) const;
   [[nodiscard]] api::GroupState shown_state() const {
     return waits() ? api::GroupState::kWaiting : holdings_.standing.own().state;
   }
@@ -192,6 +205,7 @@ class Custody {
   Arrivals arrivals_{holdings_};
   Estate estate_{holdings_};
   std::vector<std::string> stalls_;
+  bool awaits_receipt_ = false;
 };
 
 }  // namespace tessera::moves

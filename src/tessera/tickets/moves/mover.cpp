@@ -148,7 +148,8 @@ void Mover::follow(Visit& visit) {
   }
   for (const auto& [event, job] : before) end_job(*job);
   agenda_ = std::move(visit.agenda);
-  const bool needs_heir = agenda_.waits || agenda_.state == api::GroupState::kClosed;
+  const bool needs_heir =
+      agenda_.waits || agenda_.unheard || agenda_.state == api::GroupState::kClosed;
   needs_heir_ = needs_heir ? std::min(needs_heir_, now_) : kNever;
   if (role_ == Role::kLeads) tell_partners();
 
@@ -238,6 +239,10 @@ std::vector<std::string> Mover::stalls() const {
   if (needs_heir_ > now_ - kStalledAfter) return sentences;
   if (agenda_.waits) {
     sentences.emplace_back("its group is new, and sells nothing until group 0 has accepted it");
+  } else if (agenda_.unheard) {
+    sentences.emplace_back(
+        "its group has format 3, and sells nothing until it has reached group 0 once, or "
+        "`tessera upgrade finish` has run");
   } else if (bequeathed_ && errand_->silences > 0) {
     sentences.emplace_back("its group cannot finish retiring until group 0 answers");
   }
@@ -309,6 +314,10 @@ void Mover::send_off(const std::shared_ptr<Job>& job, size_t& under_way) {
                                                target, job->claimed, now_);
   } else if (api::GroupNames names = names_of(target); names.replicas.empty()) {
     run(errand, group_, Undo{attempt, MoveProblem::kNoSuchGroup});
+  } else if (agenda_.unheard) {
+    // If it has been written off, the event would sell on at its target.
+    if (needs_heir_ <= now_ - kStalledAfter)
+      run(errand, group_, Undo{attempt, MoveProblem::kUnreachable});
   } else if (under_way < limits_.moves) {
     ++under_way;
     job->claimed = now_;

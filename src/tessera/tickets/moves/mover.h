@@ -25,6 +25,8 @@ class Mover {
 
   // Call after any completion. Returns when to poll again. It may wait for the disk.
   Instant poll(Instant now);
+  // As of its last look at the state, and without the transits.
+  [[nodiscard]] const Agenda& agenda() const { return agenda_; }
 
  private:
   // One step at a time, each sent again until it is answered.
@@ -78,7 +80,7 @@ class Mover {
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   Instant now_;
 
-  Agenda agenda_;  // Without its transits.
+  Agenda agenda_;
   std::map<api::EventId, std::shared_ptr<Job>> jobs_;
   bool visiting_ = false;
   Instant visited_ = Instant::min();
@@ -93,7 +95,7 @@ class Mover {
   std::optional<api::EventId> bequeathed_ = 0;  // Absent once all is.
   std::shared_ptr<results::Remains> remains_;   // Once its group has closed.
   std::optional<Refusals> refusals_;            // The part of those that the heir is to take next.
-  Instant needs_heir_ = kNever;     // When this mover first saw the group waiting, or closed.
+  Instant needs_heir_ = kNever;     // When this mover first saw that the group needs the heir.
   std::optional<Enrol> enrolment_;  // The heir's answer.
   std::map<GroupId, std::shared_ptr<Partner>> partners_;
   std::vector<std::string> stalls_;

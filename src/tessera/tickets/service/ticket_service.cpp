@@ -17,6 +17,11 @@ bool asks_for_index(const Request& request) {
   return command && std::holds_alternative<api::Locate>(*command);
 }
 
+class Unheeded final : public AnswerSink {
+  void answer(Stamp /*stamp*/, ByteView /*result*/) override {}
+  void defer(LateAnswer /*late*/) override {}
+};
+
 }  // namespace
 
 // Everything that an install replaces.
@@ -76,6 +81,13 @@ void TicketService::expect(std::span<const Request> requests) {
 }
 
 void TicketService::write(const Request& logged, Stamp stamp, AnswerSink& sink) {
+  const std::optional<Bytes> stand_in = parts_->custody.stand_in(logged);
+  Unheeded unheeded;
+  apply(logged, stamp, stand_in ? unheeded : sink);
+  if (stand_in) sink.answer(stamp, *stand_in);
+}
+
+void TicketService::apply(const Request& logged, Stamp stamp, AnswerSink& sink) {
   Parts& parts = *parts_;
   const Request& request = parts.as_read(logged);
   parts.written = request.scope;
@@ -102,6 +114,7 @@ void TicketService::write(const Request& logged, Stamp stamp, AnswerSink& sink) 
 }
 
 void TicketService::read(const Request& logged, Stamp stamp, AnswerSink& sink) {
+  if (const auto stand_in = parts_->custody.stand_in(logged)) return sink.answer(stamp, *stand_in);
   if (const Position lead = parts_->group.position_lead(); lead > 0 && !asks_for_index(logged))
     stamp.position += lead;
   parts_->custody.read(parts_->as_read(logged), stamp, sink);
@@ -137,7 +150,13 @@ bool TicketService::install(const Snapshot& snapshot) {
   if (!backend_->install(snapshot)) return false;
   parts_ = nullptr;  // First, so that the two states are never in memory together.
   parts_ = std::make_unique<Parts>(backend_, group_, secret_, for_each_);
+  if (awaits_receipt_) parts_->custody.await_receipt();
   return true;
+}
+
+void TicketService::await_receipt() {
+  awaits_receipt_ = true;
+  parts_->custody.await_receipt();
 }
 
 moves::Custody& TicketService::custody() { return parts_->custody; }

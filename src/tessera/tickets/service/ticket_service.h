@@ -52,6 +52,9 @@ class TicketService final : public Service {
   // Call between entries. An install replaces it.
   [[nodiscard]] moves::Custody& custody();
 
+  // As in moves::Custody, and also for the states that are installed later.
+  void await_receipt();
+
   // As in tenants::Group and moves::Custody. A checkpoint must follow.
   uint64_t note_restore(UnixMs clock, uint64_t newest_event);
   [[nodiscard]] uint64_t newest_event() const;
@@ -64,10 +67,13 @@ class TicketService final : public Service {
 
  private:
   struct Parts;
+  void apply(const Request& logged, Stamp stamp, AnswerSink& sink);
+
   std::shared_ptr<state::Backend> backend_;
   GroupId group_;
   Bytes secret_;
   ForEach for_each_;
+  bool awaits_receipt_ = false;
   std::unique_ptr<Parts> parts_;
 };
 

@@ -45,8 +45,9 @@ class Group {
   // Comes before advance if the time since the last entry is to age no hold. It moves the live
   // holds forward, and returns by how much.
   uint64_t skip_to(UnixMs now);
-  // Whether a hold would expire if only time passed.
-  [[nodiscard]] bool ages_holds() { return !stands_still() && tenants_.has_live_holds(); }
+  // Whether entries are needed just to expire holds. A spare of an earlier format asks for none
+  // either, so the gaps between its reads age no hold.
+  [[nodiscard]] bool ages_holds() { return !own_.spare && tenants_.has_live_holds(); }
   // The last time, for a state that did not keep it. Any other ignores this.
   void assume_time(UnixMs time) { own_.time = own_.time.value_or(time); }
 
@@ -67,6 +68,10 @@ class Group {
   // A restored group may run idle beside another copy of its backup that sells. So until its first
   // write its positions follow the clock, and that write makes the numbers leap again.
   [[nodiscard]] bool is_spare() const { return own_.spare; }
+  // It has been restored, and has had a write since.
+  [[nodiscard]] bool has_taken_over() const {
+    return !own_.spare && (own_.restored_at || own_.leapt_at > 0);
+  }
   // Only while it is spare, after advance.
   void follow_clock(Index index);
   // Comes before each write.
