@@ -7,7 +7,7 @@ Outside testers (models) found this on real processes. One script was `upgrade-4
 **Cause.** The releases make different commands of one call, and 0.2.0 cannot read every answer that a later one stores.
 
 **Fix.** Replicas no longer serve callers of 0.2.0, in any format. Those alone seal without a salt and count from 0. Each gets the notice of another wire version, which is the only refusal that it can explain to its user.
-Its calls time out, a write as `unknown`, and say that the replica speaks version 4. The replica logs the caller's address and release. The table of callers that cannot open a salt is gone.
+Its calls time out, a write as `unknown`. Its command line and library say that the replica speaks version 4, but its gateway gives no reason for a 504. Any logged refusal would make it say "not done". The replica logs the caller's address and release. The table of callers that cannot open a salt is gone.
 
 | Rejected | Why |
 |---|---|

@@ -14,6 +14,7 @@ Now a silent group that has never begun is passed over. If it has a live event, 
 **Groups that 0.3.0 has already enrolled.** No entry of format 4 can write off a group that has begun. From format 5, group 0 does so if it has no live event there and has never been sent the group's addresses, which come with every step, `Enlist` included.
 The command also asks the other groups for such events. It takes no `--accept-loss`, because a group that began in format 3 and was switched while cut off looks the same, and would sell on.
 The switch needed every group, and the write-off needs the switch. So `upgrade finish` passes over such a group if it is silent, and fails only at its end.
+`restore` gives group 0 every group's addresses, since a restored group does not wait. A test that had been there before showed that need.
 An operator who tried to move an event from group 0 to the waiting group has given group 0 its addresses. That group must still reach group 0 to retire.
 
 **Test.** `scenarios.write_offs`, and `Enrolment.AnOperatorsNoteIsUndoneOnlyForAGroupThatNeverCameAndHasNoEvent`.

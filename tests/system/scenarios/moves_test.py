@@ -250,25 +250,4 @@ def test_a_gateway_follows_a_group_which_its_file_lacks_to_new_addresses():
     promise(within(20, lambda: web("GET", order)[0] == 200), "it keeps to the old addresses")
 
 
-def test_a_host_does_not_deny_an_event_whose_group_has_yet_to_reach_group_0():
-    cluster = Cluster.up(1, 1, flags=("--log-format", 3))
-    older = shutil.copy(cluster.file, cluster.folder / "older.toml")
-    cluster("add-group", addresses(1, 1))
-    own_file = cluster.folder / "own.toml"
-    own_file.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(0, 1, site=2)))
-    cluster.start(1, 0, file=own_file)
-    cluster.wait_ready()
-    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
-    order = cluster.sell("gala", 1)["order"]
-
-    def ask():
-        return cluster("order", "gala", order, "--timeout", "1s", file=older, check=False)
-
-    done = ask()
-    said = done.stdout + done.stderr
-    promise(done.returncode != 0 and "has no group 1" in said and "unknown_event" not in said, done)
-    own_file.write_text(cluster.file.read_text())
-    promise(within(30, lambda: ask().returncode == 0), "it never finds the event")
-
-
 scenario.main()

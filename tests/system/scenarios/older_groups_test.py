@@ -291,5 +291,26 @@ def test_the_switch_leaves_out_a_written_off_group_whose_events_stay_there():
         "upgrade", "finish", check=False).stderr), "its return goes unheard")
 
 
+def test_a_host_does_not_deny_an_event_whose_group_has_yet_to_reach_group_0():
+    cluster = Cluster.up(1, 1, flags=("--log-format", 3))
+    older = shutil.copy(cluster.file, cluster.folder / "older.toml")
+    cluster("add-group", addresses(1, 1))
+    own_file = cluster.folder / "own.toml"
+    own_file.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(0, 1, site=2)))
+    cluster.start(1, 0, file=own_file, program=OLD)
+    cluster.wait_ready()
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    order = cluster.sell("gala", 1)["order"]
+
+    def ask():
+        return cluster("order", "gala", order, "--timeout", "1s", file=older, check=False)
+
+    done = ask()
+    said = done.stdout + done.stderr
+    promise(done.returncode != 0 and "has no group 1" in said and "unknown_event" not in said, done)
+    own_file.write_text(cluster.file.read_text())
+    promise(within(30, lambda: ask().returncode == 0), "it never finds the event")
+
+
 if __name__ == "__main__":
     main()
