@@ -10,4 +10,10 @@ An outside tester (a model) found it in 0.3.0. Its script was `backup-3`.
 
 **Test.** `scenarios.backup_tools.a_rename_has_its_place_among_a_moved_events_answers`, and `service.Standby.ListsItsEventsAtALaterPositionThanItsWrites`.
 
-A refused rename keeps the catalogue's position. Giving it the event's changed what a retry of d131133's refusal gets, which `scenarios.upgrade.a_retry_gets_the_bytes_that_d131133_gave` showed.
+**That fix broke retries.** The client put the event's stamp on the catalogue's answer. Another outside tester (a model) showed, with the script `operator-2`, that a retry through 0.3.0 then had another position and time than the first answer, and the other way round.
+From format 5 the client sends that stamp along, and the catalogue stores the result with it. The stamp is no part of the request's content, so every release reads back what the first try got.
+A rename that 0.3.0 sends, or any before the switch, keeps the catalogue's position. It costs a rename one more read of group 0, for its format.
+`scenarios.previous_imports.a_renames_retry_gets_the_same_bytes_whichever_release_sent_it_first` shows it.
+
+**The script's second check still fails.** It compares a moved event's rename with the list of events. Those are two groups' logs, and the manual says that positions compare only within one event.
+The catalogue could leap to each rename's position. But its positions would then no longer be those of group 0's log, by which `bench` orders them.

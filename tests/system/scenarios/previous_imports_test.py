@@ -46,6 +46,26 @@ def test_a_creations_key_belongs_to_its_name_from_the_switch_on():
         promise(create(web, "mon", "late", 6)[1].get("code") == "id_reused", "the key acts twice")
 
 
+def test_a_renames_retry_gets_the_same_bytes_whichever_release_sent_it_first():
+    cluster = Cluster.up(2, 1, flags=("--log-format", 4), balance="off")
+    webs = cluster.gateway(), cluster.gateway(port=8081, program=OLD)
+    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
+    cluster("event", "create", "taken", "--grid", "1x1x5")
+    first = []
+    for period in ("before", "after"):
+        for web in webs:
+            for name, status in ((f"{period}-{web.port}", 200), ("taken", 409)):
+                call = ("POST", f"/v1/events/{event}/rename", {"name": name}, f"key-{len(first)}")
+                first.append((call, web(*call)))
+                assert first[-1][1][0] == status, first[-1]
+        for web in webs:
+            for call, answer in first:
+                promise(web(*call) == answer, (period, web.port, call, answer, web(*call)))
+        cluster("upgrade", "finish")
+        cluster.stop((0, 0))
+        cluster.start_all()
+
+
 def imports(name, venue, more):
     return [("POST", f"/v1/imports?name={name}", HEADER + venue, f"create-{name}"),
             ("POST", f"/v1/events/{name}/imports", HEADER + venue + more, "add")]

@@ -3,6 +3,7 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/compat/client/amendments.h"
+#include "tessera/compat/client/origins.h"
 #include "tessera/host/client/outcome.h"
 
 namespace tessera::client::steps {
@@ -23,7 +24,9 @@ class Amending : public Sequence<Amending> {
   void start() {
     // The second step's payload must not be refused after the first has taken effect.
     const bool logs_second = has_second_step() && amendment_.payload.size() <= kMaxPayloadBytes;
-    to_event(logs_second ? encode(entry_, digest_of(amendment_.payload)) : amendment_.payload,
+    to_event(logs_second ? encode(entry_.event, entry_.name, entry_.expected_demand,
+                                  digest_of(amendment_.payload))
+                         : amendment_.payload,
              &Amending::on_first_answer);
   }
 
@@ -60,13 +63,24 @@ class Amending : public Sequence<Amending> {
     // One that changes nothing has only claimed the key.
     const bool changes = encode(amendment_.amend) != encode(api::Amend{});
     amended_ = changes ? operation_.after_write(std::move(reply)) : std::move(reply);
+    if (!amendment_.name) return to_catalogue(entry_, &Amending::on_noted);
+    static_assert(api::kStampedRenameFormat == api::kOriginFormat);
+    client_.submit({.command = asking_about_origins(), .timeout = amendment_.timeout},
+                   calling(&Amending::on_format));
+  }
+
+  // The catalogue's position has no place among the event's. It stores the event's in its place, so
+  // that a retry through any release gets the same.
+  void on_format(Reply&& reply) {
+    if (!reply.result) {
+      reply.outcome = Outcome::kUnknown;
+      return finish(std::move(reply));
+    }
+    if (reply.outcome == Outcome::kDone) entry_.stamp = amended_.stamp;
     to_catalogue(entry_, &Amending::on_noted);
   }
 
   void on_noted(Reply&& reply) {
-    // The catalogue's position has no place among the event's. A refusal keeps it, since d131133
-    // asked the catalogue first, and then stored nothing in the event.
-    if (reply.outcome == Outcome::kDone) reply.stamp = amended_.stamp;
     finish(std::move(reply.outcome == Outcome::kDone && !amendment_.name ? amended_ : reply));
   }
 

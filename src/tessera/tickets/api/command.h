@@ -249,11 +249,17 @@ struct RetireEvent {
   EventId event = 0;
 };
 
+// The first log format that takes AmendEntry::stamp.
+constexpr uint8_t kStampedRenameFormat = 5;
+
 // An event's former names go on finding it, until it is retired. Gives EventEntry.
 struct AmendEntry {
+  static constexpr size_t kFirstFields = 3;
   EventId event = 0;
   std::optional<std::string> name;
   std::optional<uint64_t> expected_demand;
+  // From the event's own log. Under a free-form key, the result is stored with it.
+  std::optional<Stamp> stamp;
 };
 
 // Gives EventEntry.

@@ -2,7 +2,7 @@
 
 #include "tessera/base/check.h"
 #include "tessera/base/hooks.h"
-#include "tessera/tickets/tenants/creation_keys.h"
+#include "tessera/tickets/tenants/filing.h"
 #include "tessera/tickets/tenants/identity.h"
 
 namespace tessera::tenants {
@@ -25,11 +25,11 @@ void Tenant::apply(const Request& request, Stamp stamp, AnswerSink& sink,
     return sink.answer(stamp, encode(api::Result{api::Status::kEventArchived}));
   Turn turn(own);
   const auto execute = [&] { return encode_into(own.lane_->answer, decide(turn)); };
-  if (may_have_identity(request)) [[unlikely]] {
-    const std::optional<results::Identity> identity = identity_of(request);
-    Request filed = request;
-    filed.id = filed_id_of(request, own.results_);
-    own.results_.apply(filed, stamp, sink, execute, identity ? &*identity : nullptr);
+  if (may_have_identity(request) || request.scope == api::kCatalogue) [[unlikely]] {
+    const auto identity = may_have_identity(request) ? identity_of(request) : std::nullopt;
+    const Filing filing(request, stamp, own.results_);
+    own.results_.apply(filing.request, filing.stamp, sink, execute,
+                       identity ? &*identity : nullptr);
   } else {
     own.results_.apply(request, stamp, sink, execute);
   }

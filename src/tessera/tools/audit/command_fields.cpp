@@ -153,6 +153,7 @@ void put(Object& out, const api::AmendEntry& command) {
   out["event"] = json::event_text(command.event);
   if (command.name) out["name"] = json::utf8_only(*command.name);
   put_given(out, "expected_demand", command.expected_demand);
+  if (command.stamp) out["event_position"] = std::to_string(command.stamp->position);
 }
 
 void put(Object& out, const api::Archive& command) {

@@ -1,0 +1,25 @@
+// The catalogue stores results that belong to events, and so does not file them all as they come.
+#pragma once
+
+#include "tessera/tickets/results/results.h"
+
+namespace tessera::tenants {
+
+// Before this format, all creations share one scope of keys.
+constexpr uint8_t kKeysByNameFormat = 5;
+
+// A request as its result is filed, and that result's stamp.
+struct Filing {
+  // A creation's key belongs to its name. A rename takes the stamp that it states, and is known by
+  // its other fields, since a retry from release 0.3.0 states none.
+  Filing(const Request& logged, Stamp now, results::Results& stored);
+  Filing(const Filing&) = delete;
+
+  Request request;
+  Stamp stamp;
+
+ private:
+  Bytes command_;
+};
+
+}  // namespace tessera::tenants
