@@ -14,8 +14,9 @@ namespace {
 class Surveys : public testing::Test {
  protected:
   void begin(std::optional<GroupId> named) {
-    survey_.before(2, named, 1h,
-                   [](GroupId /*surveyed*/, const std::optional<Reply>& /*failure*/) {});
+    survey_.before(
+        2, named, 1h,
+        [](const api::AvoidGroups& /*report*/, const std::optional<Reply>& /*failure*/) {});
     answer({.cause = Cause::kAnswered, .result = api::Located{}});
   }
   void answer(Reply reply) {

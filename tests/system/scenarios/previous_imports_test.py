@@ -46,6 +46,25 @@ def test_a_creations_key_belongs_to_its_name_from_the_switch_on():
         promise(create(web, "mon", "late", 6)[1].get("code") == "id_reused", "the key acts twice")
 
 
+def test_a_creation_that_names_a_group_is_retried_through_either_release():
+    cluster = Cluster.up(2, 1, flags=("--log-format", 4))
+    webs = cluster.gateway(), cluster.gateway(port=8081, program=OLD)
+    manifest = {"tiers": [{"name": "t", "price": 100}],
+                "pools": [{"name": "P", "tier": "t", "capacity": 100}]}
+    first = []
+    for _ in range(2):
+        for web in webs:
+            name = f"event-{len(first)}"
+            for call in (("/v1/events", {"name": name, "manifest": manifest, "group": 1}, name),
+                         (f"/v1/imports?name={name}b&group=1", HEADER + row("A", (1,)), name * 2)):
+                first.append((call, web("POST", *call)))
+                assert first[-1][1][0] == 201, first[-1]
+        for web in webs:
+            for call, answer in first:
+                promise(web("POST", *call) == answer, (web.port, call, answer, web("POST", *call)))
+        cluster("upgrade", "finish")
+
+
 def test_a_renames_retry_gets_the_same_bytes_whichever_release_sent_it_first():
     cluster = Cluster.up(2, 1, flags=("--log-format", 4), balance="off")
     webs = cluster.gateway(), cluster.gateway(port=8081, program=OLD)

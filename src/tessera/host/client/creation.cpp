@@ -62,11 +62,15 @@ void create(Submitter& client, PackedEvent packed, Callback done) {
     reserve(client, *event, event->id, with_older_reservations(client, event, on_reserved));
   };
   const api::ReserveEvent& first = event->reserve;
-  if (first.origin == api::Origin{} || (event->id && first.origin.is_read_otherwise))
-    return start();
+  const bool needs_origin = event->id && first.origin.is_read_otherwise;
+  if ((first.origin == api::Origin{} || needs_origin) && !first.found_open) return start();
+  static_assert(api::kFoundOpenFormat == api::kOriginFormat);
   client.submit({.command = asking_about_origins(), .timeout = event->timeout},
-                [event, start, on_reserved](Reply&& reply) {
-                  if (reply.outcome != Outcome::kDone) event->reserve.origin = {};
+                [event, needs_origin, start, on_reserved](Reply&& reply) {
+                  if (reply.outcome != Outcome::kDone) {
+                    if (!needs_origin) event->reserve.origin = {};
+                    event->reserve.found_open = false;
+                  }
                   if (reply.result) return start();
                   reply.id = event->id.value_or(RequestId{});
                   const auto tries =

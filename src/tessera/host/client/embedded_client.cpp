@@ -219,13 +219,16 @@ void EmbeddedClient::create_event(PackedEvent event, Callback done) {
   const std::optional<GroupId> named = event.reserve.group;
   const Duration timeout = event.timeout;
   auto then = [this, event = std::move(event), done = std::move(done)](
-                  GroupId surveyed, std::optional<Reply> failure) mutable {
+                  const api::AvoidGroups& report, std::optional<Reply> failure) mutable {
     if (failure) {
       failure->id = event.id.value_or(RequestId{});
       const Operation operation(event.id ? Operation::Tries::kKeyed : Operation::Tries::kFirst);
       return done(operation.after_look_up(std::move(*failure)));
     }
-    event.reserve.group_count = surveyed;
+    const std::optional<GroupId> group = event.reserve.group;
+    event.reserve.group_count = report.surveyed;
+    event.reserve.found_open = group && report.surveyed > 1 && *group < report.surveyed &&
+                               std::ranges::count(report.groups, *group) == 0;
     steps::name_and_create(parts_->submitter, std::move(event), std::move(done));
   };
   parts_->survey.before(parts_->routes.group_count(), named, timeout, std::move(then));

@@ -5,7 +5,7 @@
 namespace tessera::client {
 
 void Survey::before(GroupId groups, std::optional<GroupId> named, Duration timeout, Then then) {
-  if (!under_way_ && groups == 1) return then(groups, std::nullopt);
+  if (!under_way_ && groups == 1) return then({.surveyed = groups}, std::nullopt);
   groups_ = groups;
   next_.push_back({named, timeout, std::move(then)});
   if (!under_way_) begin();
@@ -94,7 +94,7 @@ void Survey::finish() {
       waiter.timeout -= waited;
       next_.insert(next_.begin() + kept++, std::move(waiter));
     } else {
-      waiter.then(report_.surveyed, failure);
+      waiter.then(report_, failure);
     }
   }
   under_way_ = false;

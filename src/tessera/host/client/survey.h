@@ -11,9 +11,9 @@ namespace tessera::client {
 class Survey {
  public:
   using Submit = std::function<void(Request, Callback)>;
-  // Given how many groups were asked, or group 0's reply if that could not be told. The event must
-  // not be placed then.
-  using Then = std::function<void(GroupId surveyed, std::optional<Reply> failure)>;
+  // Given the report, and group 0's reply if that could not be told. The event must not be placed
+  // then.
+  using Then = std::function<void(const api::AvoidGroups& report, std::optional<Reply> failure)>;
 
   // Longer than a change of leader.
   static constexpr Duration kPatience = 1s;

@@ -242,7 +242,12 @@ struct ReserveEvent {
   GroupId group_count = 1;
   Digest digest;  // From manifest_digest().
   Origin origin;
+  // The sender has just found `group` open, so no other caller's AvoidGroups refuses it. It is no
+  // part of the request's content.
+  bool found_open = false;
 };
+// The first log format that takes ReserveEvent::found_open.
+constexpr uint8_t kFoundOpenFormat = 5;
 
 // Follows Archive, and gives the event's demand back to its group. Gives Status::kOk.
 struct RetireEvent {

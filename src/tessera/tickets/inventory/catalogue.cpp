@@ -221,7 +221,9 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
     if (!as_asked && !quirk::kAnyPlacingMatches.in(format)) return Status::kPlacedOtherwise;
     return entry.shown();
   }
-  if (command.group && !takes_events(*command.group, now)) return Status::kGroupClosed;
+  if (command.group &&
+      (command.found_open ? is_closed(*command.group) : !takes_events(*command.group, now)))
+    return Status::kGroupClosed;
   const GroupId group = command.group ? *command.group : place(command, now);
   add({.event = api::event_id(std::max(serial, api::serial_of(newest())) + 1, group),
        .name = command.name,

@@ -18,14 +18,19 @@ Uid key_for(const std::string& name, Uid key, results::Results& stored) {
 
 Filing::Filing(const Request& logged, Stamp now, results::Results& stored)
     : request(logged), stamp(now) {
-  if (logged.scope != api::kCatalogue || logged.id.counter != 0) return;
+  if (logged.scope != api::kCatalogue) return;
+  const bool has_key = logged.id.counter == 0;
   std::optional<api::Command> command = decode<api::Command>(logged.command);
   if (!command) return;
-  const auto* reserve = std::get_if<api::ReserveEvent>(&*command);
-  if (reserve != nullptr && logged.format >= kKeysByNameFormat)
+  auto* reserve = std::get_if<api::ReserveEvent>(&*command);
+  if (reserve != nullptr && has_key && logged.format >= kKeysByNameFormat)
     request.id.client = key_for(reserve->name, logged.id.client, stored);
+  if (reserve != nullptr && reserve->found_open && logged.format >= api::kFoundOpenFormat) {
+    reserve->found_open = false;
+    request.command = command_ = encode(*command);
+  }
   auto* amend = std::get_if<api::AmendEntry>(&*command);
-  if (amend != nullptr && amend->stamp && logged.format >= api::kStampedRenameFormat) {
+  if (amend != nullptr && has_key && amend->stamp && logged.format >= api::kStampedRenameFormat) {
     stamp = std::exchange(amend->stamp, std::nullopt).value_or(now);
     request.command = command_ = encode(*command);
   }

@@ -10,8 +10,8 @@ constexpr uint8_t kKeysByNameFormat = 5;
 
 // A request as its result is filed, and that result's stamp.
 struct Filing {
-  // A creation's key belongs to its name. A rename takes the stamp that it states, and is known by
-  // its other fields, since a retry from release 0.3.0 states none.
+  // A creation's key belongs to its name, and a rename takes the stamp that it states. Both are
+  // known without the fields that may differ in a retry.
   Filing(const Request& logged, Stamp now, results::Results& stored);
   Filing(const Filing&) = delete;
 
