@@ -10,10 +10,9 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, Web, port_of
-from scenario import BIN, known_issue, promise, within
+from scenario import BIN, PATIENCE_S, eventually, known_issue, promise, within
 
-PURCHASES = """duration_s = 8
-users = 1_000_000
+PURCHASES = """users = 1_000_000
 clients = 4
 inventory = {events=2, sections=40, rows=40, seats_per_row=25, max_per_buyer=8, hold_ttl_s=600}
 traffic = {party_size = [[1, 1.0]], payload_bytes = [[16000, 1.0]]}
@@ -24,30 +23,72 @@ after_hold = {purchase = 1.0, release = 0.0, abandon = 0.0, think_ms = [1, 10]}
 
 def start_on_a_disk_that_can_slow_down(cluster):
     for replica in range(len(cluster.groups()[0])):
-        cluster.start(0, replica, env=os.environ | {"LD_PRELOAD": str(BIN / "libslow_disk.so")})
+        Path(f"disk-{replica}").mkdir()
+        cluster.start(0, replica, cwd=f"disk-{replica}",
+                      env=os.environ | {"LD_PRELOAD": str(BIN / "libslow_disk.so")})
     cluster.wait_ready()
     assert "libslow_disk" in Path(f"/proc/{cluster.processes[0, 0].pid}/maps").read_text()
 
 
-@known_issue
+def slow_down(*replicas):
+    for replica in replicas:
+        Path(f"disk-{replica}/slow").touch()
+
+
+def buy_too_fast(cluster, seconds):
+    Path("load.toml").write_text(f"duration_s = {seconds}\n{PURCHASES}")
+    cluster.spawn("bench", "bench", "load.toml", "--config", cluster.file, "--rate", 2500,
+                  "--timeout", 30, "--dir", ".")
+
+
+def metrics(replica):
+    text = Web(port_of(0, replica) + 2)("GET", "/metrics")[1]
+    return {name: float(value) for name, value in re.findall(r"^tessera_(\w+)\S* (.*)", text, re.M)}
+
+
+def watch_for_silence(replica):
+    """Returns a look that fails if entries have waited for 500 ms, and none has committed."""
+    seen, changed = None, time.monotonic()
+
+    def look():
+        nonlocal seen, changed
+        asked, now = time.monotonic(), metrics(replica)
+        if now["commit_index"] != seen or seen == now["last_index"]:
+            seen, changed = now["commit_index"], time.monotonic()
+        promise(asked <= changed + 0.5, "nothing committed for 500 ms")
+        return now
+    return look
+
+
 def test_an_overloaded_disk_causes_no_silence():
     cluster = Cluster.init(replicas=1, log_bytes=128 << 20)
     start_on_a_disk_that_can_slow_down(cluster)
-    Path("slow").touch()
-    Path("load.toml").write_text(PURCHASES)
-    cluster.spawn("bench", "bench", "load.toml", "--config", cluster.file, "--rate", 2500,
-                  "--timeout", 30, "--dir", ".")
-    seen, changed = None, time.monotonic()
+    slow_down(0)
+    buy_too_fast(cluster, 8)
+    look = watch_for_silence(0)
+    within(8, lambda: not look())
+    assert look()["requests_shed_total"] > 0, "the disk was not overloaded"
 
-    def silent():
-        nonlocal seen, changed
-        asked, text = time.monotonic(), Web(port_of(0, 0) + 2)("GET", "/metrics")[1]
-        index = dict(re.findall(r"^tessera_(commit|last)_index\S* (.*)", text, re.M))
-        if index.get("commit") != seen or seen == index.get("last"):
-            seen, changed = index.get("commit"), time.monotonic()
-        return asked > changed + 0.5
 
-    promise(not within(8, silent), "nothing committed for 500 ms")
+def test_overloaded_disks_cause_no_hand_over_through_their_checkpoints():
+    cluster = Cluster.init(log_bytes=32 << 20)
+    start_on_a_disk_that_can_slow_down(cluster)
+    slow_down(0, 1, 2)
+    buy_too_fast(cluster, PATIENCE_S)
+    eventually(lambda: metrics(0)["requests_shed_total"] > 0, "an overload")
+    before = metrics(0)["checkpoints_total"]
+    eventually(lambda: metrics(0)["checkpoints_total"] >= before + 2, "two checkpoints")
+    logs = "".join(cluster.log(0, replica) for replica in range(3))
+    promise(not re.search("handing over leadership: the (log|disk)", logs), "a leader handed over")
+
+
+def test_a_leader_whose_disk_alone_is_overloaded_hands_over():
+    cluster = Cluster.init(log_bytes=128 << 20)
+    start_on_a_disk_that_can_slow_down(cluster)
+    leader = cluster.leader()
+    slow_down(leader)
+    buy_too_fast(cluster, PATIENCE_S)
+    eventually(lambda: not metrics(leader)["is_leader"], "another leader")
 
 
 @known_issue
@@ -68,7 +109,7 @@ def test_retries_of_old_keys_hold_up_no_other_event():
     cluster.stop((0, 0))
     start_on_a_disk_that_can_slow_down(cluster)
     hold("gala", "first")
-    Path("slow").touch()
+    slow_down(0)
     retries = [threading.Thread(target=hold, args=("old", key)) for key in range(0, 5000, 50)]
     for retry in retries:
         retry.start()

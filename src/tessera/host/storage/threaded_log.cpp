@@ -52,7 +52,12 @@ void ThreadedLog::forget_after(Index last) {
 
 LogUsage ThreadedLog::usage() const {
   const std::lock_guard lock(mutex_);
-  return parts_->queue.usage(parts_->durable().tally);
+  LogUsage usage = parts_->queue.usage(parts_->durable().tally);
+  usage.unwritten_bytes = parts_->queue.usage(parts_->synced.tally).unsynced_bytes;
+  usage.written_bytes = parts_->synced.tally.bytes;
+  usage.writing_time = writing_time_;
+  usage.last_sync_time = last_sync_time_;
+  return usage;
 }
 
 void ThreadedLog::flush() {
@@ -78,6 +83,7 @@ void ThreadedLog::run(const char* name, void (ThreadedLog::*stage)()) {
 
 void ThreadedLog::write_until_stopped() {
   std::vector<QueuedFrame> frames;
+  std::span<QueuedFrame> unwritten;
   // Wiping rests this many times as long as it works, so that it delays few of the log's writes.
   constexpr int kWipingRest = 5;
   using Clock = std::chrono::steady_clock;
@@ -98,9 +104,12 @@ void ThreadedLog::write_until_stopped() {
         writer_wake_.wait(lock, has_work);
       }
       if (stopped_) return;
-      parts_->queue.exchange(frames);
+      if (unwritten.empty()) {
+        parts_->queue.exchange(frames);
+        unwritten = frames;
+      }
       first_kept = parts_->marked.end.first_segment;
-      mark_goes_along = parts_->offer_to_mark(frames);
+      mark_goes_along = parts_->offer_to_mark(unwritten);
     }
     if (mark_goes_along) marker_wake_.notify_one();
     parts_->writer.release_before(first_kept);
@@ -109,18 +118,35 @@ void ThreadedLog::write_until_stopped() {
       parts_->writer.wipe_piece();
       next_wipe = Clock::now() + (Clock::now() - began) * kWipingRest;
     }
-    if (frames.empty()) continue;
-    for (QueuedFrame& frame : frames) parts_->writer.write(frame);
-    const Progress synced = parts_->writer.sync();
-    older_segments.run_if_due();
-    std::unique_lock lock(mutex_);
-    parts_->synced = synced;
-    synced_at_ = os::now();
-    const bool mark_is_due = parts_->mark_is_due();
-    lock.unlock();
-    if (mark_is_due) marker_wake_.notify_one();
-    report({});
+    if (!unwritten.empty()) unwritten = unwritten.subspan(write_part(unwritten, older_segments));
   }
+}
+
+size_t ThreadedLog::write_part(std::span<QueuedFrame> frames, PacedCheck& older_segments) {
+  // Commits go on while a slow disk works off a burst. Slow syncs are not made more frequent.
+  constexpr Duration kLongestPart = 100ms;
+  const Instant began = os::now();
+  const Instant part_ends = began + std::max(kLongestPart, 2 * last_sync_time_);
+  size_t count = 0;
+  // The writer syncs before it begins a segment in any case.
+  do {
+    parts_->writer.write(frames[count]);
+  } while (++count < frames.size() && frames[count].segment == frames[0].segment &&
+           os::now() < part_ends);
+  const Instant written = os::now();
+  const Progress synced = parts_->writer.sync();
+  const Duration sync_time = os::now() - written;
+  older_segments.run_if_due();
+  std::unique_lock lock(mutex_);
+  parts_->synced = synced;
+  synced_at_ = os::now();
+  writing_time_ += written - began;
+  last_sync_time_ = sync_time;
+  const bool mark_is_due = parts_->mark_is_due();
+  lock.unlock();
+  if (mark_is_due) marker_wake_.notify_one();
+  report({});
+  return count;
 }
 
 void ThreadedLog::mark_until_stopped() {

@@ -13,7 +13,9 @@
 
 namespace tessera::storage {
 
+class PacedCheck;
 struct LogParts;
+struct QueuedFrame;
 
 // The server's log. One thread writes and syncs segments, while another moves the mark.
 class ThreadedLog final : public Log {
@@ -45,6 +47,8 @@ class ThreadedLog final : public Log {
  private:
   void run(const char* name, void (ThreadedLog::*stage)());
   void write_until_stopped();
+  // Writes and syncs the first of these, and more for as long as that is quick. Returns how many.
+  size_t write_part(std::span<QueuedFrame> frames, PacedCheck& older_segments);
   void mark_until_stopped();
   void report(Duration mark_wait);
   // Returns whether it was running.
@@ -60,6 +64,8 @@ class ThreadedLog final : public Log {
   std::condition_variable marker_wake_;
   bool stopped_ = false;
   Instant synced_at_;
+  Duration writing_time_{};
+  Duration last_sync_time_{};
   std::thread writer_;
   std::thread marker_;
 };

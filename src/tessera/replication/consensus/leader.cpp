@@ -329,7 +329,8 @@ Duration Leader::commit_time() const {
 // a disk that is no worse than the others can trail them by as long again.
 bool Leader::disk_is_stuck() const {
   const peers::Context& context = parts_.context;
-  return parts_.roster.lag(context.id) > context.settings.election_timeout + 2 * commit_time();
+  return !context.at_disks_pace &&
+         parts_.roster.lag(context.id) > context.settings.election_timeout + 2 * commit_time();
 }
 
 void Leader::time_commits() {

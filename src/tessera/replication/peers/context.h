@@ -51,6 +51,9 @@ struct Context {
   bool catching_up = false;                 // Written by transfers alone.
   bool hollow = false;       // Its log starts past its state. Written by the applier alone.
   bool awaits_time = false;  // As the service last said. Written by the applier alone.
+  // Its log waits for a disk that keeps writing, and that it has no cause to think slower than the
+  // others. Written by the applier alone.
+  bool at_disks_pace = false;
   bool draining = false;
   bool in_doubt = false;  // Its state may be the wrong one of two. Written by the agreement alone.
   bool damaged = false;   // It means to rejoin. Written by the self-check alone.

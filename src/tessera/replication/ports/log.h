@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/base/bytes.h"
+#include "tessera/base/time.h"
 #include "tessera/replication/wire/ids.h"
 
 namespace tessera {
@@ -18,6 +19,11 @@ using WriteId = uint64_t;
 struct LogUsage {
   uint64_t unsynced_bytes = 0;
   uint64_t used_bytes = 0;  // In segments that have not been trimmed.
+  // The rest tells the disk's rate. A log that does not time its writes leaves it at zero.
+  uint64_t unwritten_bytes = 0;  // The unsynced ones, without those that only wait for the mark.
+  uint64_t written_bytes = 0;    // In this run.
+  Duration writing_time{};       // What those took, without their syncs.
+  Duration last_sync_time{};
 };
 
 // The durable log: records only ever go on its end. No call blocks. The host reports progress

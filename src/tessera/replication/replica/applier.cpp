@@ -104,6 +104,10 @@ std::optional<Stamp> Applier::state_stamp() const {
 
 uint64_t Applier::log_room() const {
   const LogUsage usage = disk_.usage();
+  return std::min(room_in_budget(usage), disk_pace_.room(usage));
+}
+
+uint64_t Applier::room_in_budget(const LogUsage& usage) const {
   const uint64_t budget = context_.settings.log_bytes;
   if (usage.unsynced_bytes >= std::min(kMaxUnsyncedBytes, budget / 4)) return 0;
   if (hollow_budget_ && context_.catching_up)
@@ -292,6 +296,7 @@ void Applier::forget_entries() {
 
 void Applier::poll() {
   if (hollow_budget_) hollow_budget_->poll();
+  disk_pace_.poll(disk_.usage(), checkpointing_ ? context_.now - checkpoint_began_ : 0us);
   dispatch();
   trim_log();
   if (!installing_ && !hollow_budget_) eraser_.poll(trimmed_for_);

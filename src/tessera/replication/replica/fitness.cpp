@@ -67,7 +67,7 @@ void Fitness::check_crowding(consensus::Leader& leader) {
 
 // A checkpoint that never ends fills the log, while the log's own syncs look well.
 void Fitness::check_room(consensus::Leader& leader, bool room) {
-  if (room) had_room_ = context_.now;
+  if (room || context_.at_disks_pace) had_room_ = context_.now;
   const Duration timeout = context_.settings.election_timeout;
   const Duration commit_time = leader.commit_time();
   const bool all_slow = commit_time > kSlowCommitTimeouts * timeout;

@@ -33,8 +33,8 @@ wire::Status StatusSender::status() const {
     return static_cast<uint32_t>(std::min<int64_t>(wait.count(), UINT32_MAX));
   };
   // A repair now and then is no queue.
-  const Duration for_bodies =
-      follower != nullptr && from_.repair.starved() ? follower->wait() : 0us;
+  const bool queued = from_.repair.starved() || context_.at_disks_pace;
+  const Duration to_append = follower != nullptr && queued ? follower->wait() : 0us;
   return {.serial = sent_.serial + 1,
           .clock = context_.wall_clock,
           .members_since = context_.membership.since,
@@ -44,7 +44,7 @@ wire::Status StatusSender::status() const {
           .abstains = own < Readiness::kMayVote,
           .open = from_.door.open(),
           .intake_wait_us = microseconds(roster_.paths().intake_wait()),
-          .work_wait_us = microseconds(for_bodies + from_.applier.wait()),
+          .work_wait_us = microseconds(to_append + from_.applier.wait()),
           .strain_us = microseconds(strain()),
           .last = from_.log.last(),
           .last_term = from_.log.term_at(from_.log.last()),

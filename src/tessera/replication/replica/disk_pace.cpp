@@ -1,0 +1,67 @@
+#include "tessera/replication/replica/disk_pace.h"
+
+namespace tessera::replica {
+namespace {
+
+// Where syncs are slow, the backlog may take this many of them, so that the disk mostly writes.
+constexpr int kSyncsPerBacklog = 4;
+// A sound disk has written a checkpoint by then, however heavy the load.
+constexpr Duration kLongCheckpoint = 1s;
+// Each follower begins a checkpoint of its own within this time, and so shows if its disk is any
+// quicker.
+constexpr Duration kTimeToCompare = 12s;
+// A disk that has finished no write for this long is stuck, and not just slow.
+constexpr Duration kLongestWrite = 500ms;
+// The log is still at its disk's pace if it has had to wait this lately.
+constexpr Duration kHoldLasts = 2s;
+
+}  // namespace
+
+// The log and the checkpoint that frees it share the disk. So the log leaves the checkpoint the
+// more of it, the less room it has left. Otherwise it would fill up, and stop until that has ended.
+void DiskPace::rest(Duration wrote_for, uint64_t used_bytes) {
+  const double used = static_cast<double>(used_bytes) / context_.settings.log_bytes;
+  if (used <= 0.5) return;
+  const double times = (used - 0.5) / std::max(15.0 / 16 - used, 0.01);
+  const auto time = std::chrono::duration_cast<Duration>(wrote_for * times);
+  rests_until_ = std::min(std::max(rests_until_, context_.now) + time, context_.now + kLongestRest);
+}
+
+bool DiskPace::others_are_quick() {
+  ReplicaSet quick = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (Duration(roster_[id].status.strain_us) > kBacklog / 2) {
+      strained_until_[id] = context_.now + kTimeToCompare;
+    }
+    if (roster_.alive(id) && context_.now >= strained_until_[id]) quick |= only(id);
+  }
+  return context_.membership.is_quorum(quick & context_.others());
+}
+
+void DiskPace::poll(const LogUsage& usage, Duration checkpoint_for) {
+  const LogUsage before = std::exchange(seen_, usage);
+  if (const Duration wrote_for = usage.writing_time - before.writing_time; wrote_for > 0us) {
+    const Duration backlog = std::max(kBacklog, kSyncsPerBacklog * usage.last_sync_time);
+    const uint64_t bytes = usage.written_bytes - before.written_bytes;
+    backlog_bytes_ = std::max<uint64_t>(bytes * backlog / wrote_for, kLeastBacklogBytes);
+    wrote_at_ = context_.now;
+    if (checkpoint_for > kLongCheckpoint) rest(wrote_for, usage.used_bytes);
+  }
+  if (checkpoint_for == 0us) rests_until_ = Instant::min();
+  if (rests_until_ > context_.now) context_.wake_at(rests_until_);
+  // A leader whose disk alone is slow lets the others run ahead, and then hands over. During its
+  // checkpoint it cannot tell that at first.
+  const bool may_be_as_quick = checkpoint_for > 0us && checkpoint_for < kTimeToCompare;
+  in_force_ = !others_are_quick() || may_be_as_quick || !context_.leads();
+  if (room(usage) == 0) held_back_at_ = context_.now;
+  context_.at_disks_pace = in_force_ && context_.now < held_back_at_ + kHoldLasts &&
+                           context_.now < wrote_at_ + kLongestWrite;
+}
+
+uint64_t DiskPace::room(const LogUsage& usage) const {
+  if (!in_force_) return UINT64_MAX;
+  if (context_.now < rests_until_) return 0;
+  return backlog_bytes_ - std::min(backlog_bytes_, usage.unwritten_bytes);
+}
+
+}  // namespace tessera::replica

@@ -1,0 +1,80 @@
+#include "tessera/replication/replica/disk_pace.h"
+
+#include "replication/protocol/bench_top.h"
+
+namespace tessera::replica {
+namespace {
+
+class DiskPaces : public BenchTop {
+ protected:
+  void write(uint64_t bytes, Duration time, Duration checkpoint_for = {}) {
+    disk.written_bytes += bytes;
+    disk.writing_time += time;
+    pass(time, checkpoint_for);
+  }
+  void pass(Duration time, Duration checkpoint_for = {}) {
+    context.now += time;
+    for (ReplicaId id = 1; id < 5; ++id) hear(id, {.strain_us = followers_sync_us});
+    pace.poll(disk, checkpoint_for);
+  }
+  uint64_t room() { return pace.room(disk); }
+
+  LogUsage disk;
+  uint32_t followers_sync_us = 1000;
+  DiskPace pace{context, roster};
+};
+
+TEST_F(DiskPaces, TheLogTakesWhatItsDiskWritesInATenthOfASecond) {
+  write(4 * kMiB, 200ms);
+  EXPECT_EQ(room(), 2 * kMiB);
+  disk.unwritten_bytes = 2 * kMiB;
+  pass(1ms);
+  EXPECT_EQ(room(), 0);
+  EXPECT_TRUE(context.at_disks_pace);
+  pass(600ms);
+  EXPECT_FALSE(context.at_disks_pace);
+}
+
+TEST_F(DiskPaces, SlowSyncsAreNoSlowDisk) {
+  disk.last_sync_time = 300ms;
+  write(4 * kMiB, 40ms);
+  EXPECT_EQ(room(), 120 * kMiB);
+}
+
+TEST_F(DiskPaces, AHiccupIsForgottenWithTheNextWrite) {
+  write(4 * kKiB, 1s);
+  EXPECT_EQ(room(), DiskPace::kLeastBacklogBytes);
+  write(512 * kKiB, 1ms);
+  EXPECT_EQ(room(), 50 * kMiB);
+}
+
+TEST_F(DiskPaces, ALogThatIsFillingUpRestsOnlyForALongCheckpoint) {
+  disk.used_bytes = context.settings.log_bytes / 8 * 7;
+  write(kMiB, 100ms, 500ms);
+  EXPECT_GT(room(), 0);
+  write(kMiB, 100ms, 2s);
+  EXPECT_EQ(room(), 0);
+  pass(DiskPace::kLongestRest, 2s);
+  EXPECT_GT(room(), 0);
+}
+
+TEST_F(DiskPaces, ALeaderKeepsToItsDiskUnlessTheOthersHaveProvedQuicker) {
+  context.leader = context.id;
+  write(kMiB, 100ms);
+  EXPECT_EQ(room(), UINT64_MAX);
+  pass(1ms, 1s);
+  EXPECT_EQ(room(), kMiB);
+  pass(1ms, 1min);
+  EXPECT_EQ(room(), UINT64_MAX);
+
+  followers_sync_us = 100'000;
+  pass(1ms);
+  followers_sync_us = 1000;
+  pass(10s);
+  EXPECT_EQ(room(), kMiB);
+  pass(10s);
+  EXPECT_EQ(room(), UINT64_MAX);
+}
+
+}  // namespace
+}  // namespace tessera::replica
