@@ -129,7 +129,11 @@ TEST_P(Rebuilds, ALongSnapshotOutlastsItsSourcesPauseAndSaysWhenItWillEnd) {
   load(0);
   node(b).wipe();
   world->fabric().narrow(node(b).ip(), 128 * kKiB);
+  // A source that leads is given up after a second, for the sake of promise 5.
+  world->fabric().cut(node(a).ip(), node(b).ip());
   node(b).start();
+  until("a source", [this] { return !report(b).slot_sources.empty(); });
+  world->fabric().mend_all();
   const auto fetched = [this](double share) {
     const Headway headway = report(b).headway;
     return headway.snapshot_bytes_left < (1 - share) * headway.snapshot_bytes;
@@ -147,6 +151,9 @@ TEST_P(Rebuilds, ALongSnapshotOutlastsItsSourcesPauseAndSaysWhenItWillEnd) {
   until(
       "the rest", [this] { return report(b).counters.snapshots_installed > 0; }, 60s);
   EXPECT_FALSE(reached("snapshot source lost"));
+  // Only the requests that waited for the source are answered in vain.
+  EXPECT_LT(total(&Counters::transfer_bytes_out), report(b).counters.transfer_bytes_in + 64 * kKiB);
+  EXPECT_FALSE(reached("transfer refused"));
   world->fabric().widen_all();
 }
 

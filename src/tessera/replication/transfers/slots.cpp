@@ -8,6 +8,12 @@ namespace {
 // Or two round trips, if they take longer.
 constexpr Duration kNoProgressLimit = 400ms;
 constexpr Duration kAskAgainAfter = 30ms;
+// Under half of the slowest link that a failover allows for.
+constexpr size_t kSlowLinkBytesPerS = 1'000'000;
+// The queue that a snapshot may make on such a link. It is no flood yet.
+constexpr Duration kSlowLinkQueue = peers::Paths::kLongQueue / 2;
+// A few datagrams, so that their spacing still shows the link's speed.
+constexpr size_t kLeastTimedBytes = 4 * kKiB;
 
 }  // namespace
 
@@ -44,6 +50,35 @@ size_t Slots::room() const { return context_.pulls.for_chunks(distance(), contex
 
 size_t Slots::chunk_bytes() const {
   return std::min(room() / context_.settings.receive_slots, most_bytes_);
+}
+
+// The window assumes the slowest link that a failover allows for. On a far slower one it would be
+// seconds of queue, in which the source seems silent and the queue passes for distance.
+size_t Slots::file_chunk_bytes() const {
+  if (!has_free()) return 0;
+  if (link_bytes_per_s_ >= kSlowLinkBytesPerS) return chunk_bytes();
+  // A pause of the source passes for its distance too.
+  const Duration path = std::min(distance(), roster_.distance());
+  const size_t window = link_bytes_per_s_ * (path + kSlowLinkQueue) / 1s;
+  const size_t bytes = std::max(window / context_.settings.receive_slots, kLeastTimedBytes);
+  return used() * bytes <= window ? std::min(bytes, most_bytes_) : 0;
+}
+
+// A source sends an answer's pieces at once, so they come at the link's speed.
+void Slots::time_link(Slot& slot, size_t bytes, bool last) {
+  if (!slot.begun) {
+    slot.answer_began = context_.now;
+  } else {
+    slot.answer_bytes += bytes;
+  }
+  if (!last || slot.answer_began == kNever) return;
+  const Duration took = context_.now - std::exchange(slot.answer_began, kNever);
+  if (slot.answer_bytes == 0 && bytes < kLeastTimedBytes) return;
+  // A pause here slows one answer, but not several.
+  link_bytes_per_s_ = std::max<size_t>(
+      link_bytes_per_s_ / 2,
+      took == 0us ? kQuickLinkBytesPerS
+                  : std::min<size_t>(slot.answer_bytes * 1s / took, kQuickLinkBytesPerS));
 }
 
 void Slots::widen() {
@@ -92,7 +127,9 @@ void Slots::on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, Byt
   context_.counters.transfer_bytes_in += bytes.size();
   stall_ = {};
   context_.pulls.on_arrived(bytes.size(), distance(), context_.now);
+  time_link(*slot, bytes.size(), piece.last != 0);
   slot->begun = true;
+  slot->piece_came = context_.now;
   excuse_since(slot->asked);
   if (piece.last != 0 && !slot->assembly.complete()) ask(*slot);
 }
@@ -147,7 +184,9 @@ std::optional<Slots::Failure> Slots::poll(bool waiting) {
     if (TESSERA_PLANTED("no_transfer_fencing") && slot.term != context_.term) continue;
     const peers::Paths& paths = roster_.paths();
     const Instant answer_due = slot.asked + paths.queue_into(slot.source) + kAskAgainAfter / 2;
-    if (!slot.assembly.complete() && context_.due(slot.ask_again) &&
+    // A source that is paused would find every request waiting, and answer them all.
+    const bool runs = std::max(roster_[slot.source].arrived, slot.piece_came) >= slot.asked;
+    if (!slot.assembly.complete() && context_.due(slot.ask_again) && runs &&
         !paths.may_queue(slot.source, answer_due)) {
       ask(slot);
     }

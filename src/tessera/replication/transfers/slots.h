@@ -23,6 +23,8 @@ class Slots {
   [[nodiscard]] bool has_free() const;
   // How much to ask for in a chunk. It is less on a slow link.
   [[nodiscard]] size_t chunk_bytes() const;
+  // The same for a snapshot's next chunk, or zero if that has to wait.
+  [[nodiscard]] size_t file_chunk_bytes() const;
   // Where a source should cut off a chunk whose entries are far larger than expected.
   [[nodiscard]] uint32_t enough_bytes() const {
     return static_cast<uint32_t>(std::min(4 * most_bytes_, wire::kMaxAskedBytes));
@@ -54,6 +56,9 @@ class Slots {
   void end_stall() { stall_ = {}; }
 
  private:
+  // Nothing depends on how much quicker a link is.
+  static constexpr size_t kQuickLinkBytesPerS = 8'000'000;
+
   struct Slot {
     Term term;
     ReplicaId source;
@@ -64,6 +69,10 @@ class Slots {
     wire::Assembly assembly;
     Instant asked;
     Instant ask_again;
+    Instant piece_came;
+    // Of the first answer, until its last piece. The bytes are those after its first.
+    Instant answer_began = kNever;
+    size_t answer_bytes = 0;
     Duration stalled{};  // Since its last piece, not counting time that this process was paused.
     bool begun = false;
     bool refused = false;
@@ -73,6 +82,7 @@ class Slots {
   void ask(Slot& slot);
   [[nodiscard]] Duration distance() const;
   [[nodiscard]] size_t room() const;
+  void time_link(Slot& slot, size_t bytes, bool last);
   void excuse_since(Instant asked);
   void time_stall(Duration elapsed, bool waiting);
   [[nodiscard]] bool timed_out(const Slot& slot) const;
@@ -84,6 +94,7 @@ class Slots {
   std::deque<Slot> slots_;
   uint64_t next_transfer_;
   Instant polled_;
+  size_t link_bytes_per_s_ = kQuickLinkBytesPerS;
   Duration stall_{};  // Since any slot had a piece. Stale pieces and new slots do not end it.
   size_t most_bytes_ = context_.settings.transfer_chunk_bytes;
 };

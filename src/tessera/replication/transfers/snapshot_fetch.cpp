@@ -46,8 +46,10 @@ bool SnapshotFetch::viable() const {
 }
 
 bool SnapshotFetch::stalled() const {
-  return roster_[source_].run != source_run_ || !roster_.heard_lately(source_) ||
-         roster_[source_].status.lags() || failures_ >= (on_trial_ ? 1 : kMaxFailures);
+  // On a slow link its statuses wait behind its chunks.
+  const bool heard = roster_.heard_lately(source_) || context_.now < gave_ + roster_.word_lasts();
+  return roster_[source_].run != source_run_ || !heard || roster_[source_].status.lags() ||
+         failures_ >= (on_trial_ ? 1 : kMaxFailures);
 }
 
 std::optional<Index> SnapshotFetch::index() const {
@@ -117,11 +119,9 @@ bool SnapshotFetch::ask_for_files(const Snapshot& snapshot) {
       next_offset_ = 0;
       continue;
     }
-    if (slots_.used() + *staging_ >= context_.settings.receive_slots || !slots_.has_free()) {
-      return false;
-    }
-    const auto size =
-        static_cast<uint32_t>(std::min<uint64_t>(slots_.chunk_bytes(), file.size - next_offset_));
+    const size_t most = slots_.file_chunk_bytes();
+    if (slots_.used() + *staging_ >= context_.settings.receive_slots || most == 0) return false;
+    const auto size = static_cast<uint32_t>(std::min<uint64_t>(most, file.size - next_offset_));
     slots_.fetch(source_, wire::FileChunk{round_, next_file_, next_offset_, size});
     next_offset_ += size;
   }
@@ -138,7 +138,8 @@ std::optional<std::pair<Snapshot, CheckpointMeta>> SnapshotFetch::poll(Index log
       take_listing(fetched->bytes);
     }
   }
-  if (!roster_.heard_lately(source_)) return std::nullopt;
+  // Whether it is paused or its statuses are queued, more requests would only pile up.
+  if (!roster_.alive(source_)) return std::nullopt;
   if (snapshot_) {
     if (!ask_for_files(*snapshot_) || slots_.used() + *staging_ > 0) return std::nullopt;
     const wire::Status& source = roster_[source_].status;
