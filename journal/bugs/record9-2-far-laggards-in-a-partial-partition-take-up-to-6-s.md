@@ -11,9 +11,11 @@ that could lead. So it stepped down just before the laggards were ready, and an 
 **Fix.** It counts itself only if it and a peer that does not lag hear each other. With [record9-1's
 fix](record9-1-two-far-followers-in-one-site-never-get-ready.md), the script's seven kinds of fault took 2.2 to 2.7 s.
 
-**Tests.** `sim.Seeds/FarSite.IsWaitedForByALeaderThatIsCutOffFromTheNearOnes`. **Partly open:** with only the paths from the leader cut, 1 seed of 60 still
-takes 4.5 s. Commits stall while both laggards fetch a snapshot, the leader steps down once they have it, and three votes split. A trace of seed 47 shows why.
+**Tests.** `sim.Seeds/FarSite.IsWaitedForByALeaderThatIsCutOffFromTheNearOnes`.
+
+**The rest of it.** With only the paths from the leader cut, 1 seed of 60 still
+took 4.5 s. Commits stall while both laggards fetch a snapshot, the leader steps down once they have it, and three votes split. A trace of seed 47 shows why.
 The window grows to 6 MB during the first stall, and the backlog that it lets in uses up what a hollow log may take. Both laggards report a full log for 1.3 s, until they have installed.
 With that they stop being laggards, so the leader loses its allowance for their round trips and steps down at once. That costs an election and another 1.4 s.
-Keeping the allowance for three more round trips should remove the election, and has not been tried. The full log is the same limit that keeps small calls out while a snapshot is fetched.
-`FarSiteMisses` is expected to fail.
+The leader now keeps the allowance for three round trips after they last lagged. The full log remains: it is the same limit that keeps small calls out while a snapshot is fetched, and that seed's log has 8 MiB.
+`FarSiteUnheard.ALeaderWaitsForLaggardsThatHaveOnlyJustInstalled` makes that moment on any seed. `AnswersResumeWhenTheNearOnesCannotHearTheLeader` holds the original script to 3 s.

@@ -132,21 +132,45 @@ TEST_P(FarSite, IsWaitedForByALeaderThatIsCutOffFromTheNearOnes) {
   EXPECT_LT(silence_after_a_cut(true, GetParam() % 2 == 0), 3s);
 }
 
-using FarSiteMisses = FarSite;
-INSTANTIATE_TEST_SUITE_P(Seeds, FarSiteMisses, testing::Values(47));
+using FarSiteUnheard = FarSite;
+INSTANTIATE_TEST_SUITE_P(Seeds, FarSiteUnheard, script_seeds(3, {47}));
 
-// Expected to fail: both fetch a snapshot, commits stall, and votes split. That takes one run in 60
-// or fewer, and any change of timing makes it another. So a search in vain is only reported.
-TEST_P(FarSiteMisses, WhenTheNearOnesCannotHearTheLeader) {
-  constexpr uint64_t kSeeds = 8;
-  for (; setup.seed < GetParam() + kSeeds; ++setup.seed) {
-    if (silence_after_a_cut(false, true) > 3s) {
-      fmt::print("Failed as expected: seed {} was silent for over 3 s\n", setup.seed);
-      return;
-    }
-    std::exchange(world, nullptr)->settle();
-  }
-  fmt::print("The known miss did not show in {} seeds\n", kSeeds);
+TEST_P(FarSiteUnheard, AnswersResumeWhenTheNearOnesCannotHearTheLeader) {
+  EXPECT_LT(silence_after_a_cut(false, true), 3s);
+}
+
+TEST_P(FarSiteUnheard, ALeaderWaitsForLaggardsThatHaveOnlyJustInstalled) {
+  setup.settings.retained_bytes = 8 * kKiB;
+  restart_both(240ms);
+  load(100);
+  const auto far = [&](auto test) { return test(report(d)) && test(report(e)); };
+  for (const ReplicaId id : {d, e}) node(id).paces().state.hung = true;
+  wait(1500ms);
+  for (const ReplicaId id : {b, c}) world->fabric().cut(node(a).ip(), node(id).ip());
+  until(
+      "footholds", [&] { return far([](const auto& one) { return one.hollow(); }); }, 10s);
+  const Term term = report(a).term;
+  // Each ends its own checkpoint, and then gets as far as its install.
+  for (const ReplicaId id : {d, e}) node(id).paces().state.hung = false;
+  wait(100ms);
+  for (const ReplicaId id : {d, e}) node(id).paces().apply.hung = true;
+  const auto installs = [](const auto& one) {
+    return one.headway.stage == Headway::Stage::kInstall;
+  };
+  until(
+      "installs", [&] { return far(installs); }, 20s);
+  // Commits stall as they do when hollow logs are full, until just after the leader hears of that.
+  for (const ReplicaId id : {d, e}) node(id).paces().log.hung = true;
+  for (Index seen{}; std::exchange(seen, report(a).commit) != report(a).commit;) wait(500ms);
+  wait(900ms);
+  for (const ReplicaId id : {d, e}) node(id).paces().apply.hung = false;
+  until("the installs' end", [&] { return far([](const auto& one) { return !one.hollow(); }); });
+  wait(100ms);
+  for (const ReplicaId id : {d, e}) node(id).paces().log.hung = false;
+  const Index stalled = report(a).commit;
+  until("a commit", [&] { return report(a).commit > stalled || !node(a).leads(); });
+  EXPECT_TRUE(node(a).leads());
+  EXPECT_EQ(report(a).term, term);
 }
 
 }  // namespace

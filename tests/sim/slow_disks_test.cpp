@@ -152,6 +152,23 @@ TEST_P(CrawlingDisks, AFailoverTakesNineSyncsAndTheWinnerStays) {
   EXPECT_LE(waits_since(killed).back(), 9 * kMostSync);
 }
 
+TEST_P(CrawlingDisks, ACandidateWhoseVoteTakesLongestIsWaitedFor) {
+  start_under_load();
+  load(0);
+  wait(500ms);
+  for (const ReplicaId id : world->all()) {
+    node(id).paces().least_sync = node(id).paces().most_sync = 2s;
+  }
+  node(a).kill();
+  // It is the first to time out. Its disk takes over twice as long as the others'.
+  const auto first = static_cast<ReplicaId>((a + 1) % 5);
+  node(first).paces().least_sync = node(first).paces().most_sync = 6s;
+  until(
+      "its win", [&] { return node(first).leads() || report(first).term > next(term); }, 20s);
+  EXPECT_TRUE(node(first).leads());
+  EXPECT_EQ(report(first).term, next(term));
+}
+
 TEST_P(CrawlingDisks, AReplyWaitsForItsSlowestKeeper) {
   start_under_load();
   slow_down(world->all());

@@ -403,7 +403,12 @@ const char* Leader::reason_to_step_down() {
     last_progress_ = std::max(context.now, known_by_);
   }
   const Duration overdue = context.now - last_progress_ - 6 * timeout;
-  if (overdue > 0us && overdue > kTripsFromFoothold * laggards_trip()) return "nothing commits";
+  if (overdue > -2 * timeout) {
+    const Duration allowed = kTripsFromFoothold * laggards_trip();
+    if (allowed > 0us) laggards_due_ = context.now + allowed;
+    if (overdue > allowed && (allowed > 0us || context.now > laggards_due_))
+      return "nothing commits";
+  }
   if (disk_is_stuck() && takes_entries() && hand_over(kNoReplica)) {
     TESSERA_MARK("leader's disk is stuck");
     context.observer.note("handing over leadership: the disk is stuck");

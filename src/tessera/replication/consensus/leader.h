@@ -77,6 +77,7 @@ class Leader {
   Index furthest_{};
   Index commit_seen_{};
   Instant last_progress_;
+  Instant laggards_due_;  // Those that have just caught up could be heard acknowledging by then.
   Index solid_seen_;
   Instant foothold_due_;
   int offers_with_entries_;
