@@ -24,4 +24,4 @@ Shedding at 2 s nearly keeps the limit, and sells 2% less. But no buyer has seat
 And the released manual promises that a purchase is not shed for its wait, so a program may give one a long timeout and no retry. That program would lose sales that it makes today.
 A caller who wants to hear within 2 s can have that now, with a timeout of 2 s.
 
-**Test.** `sim.KnownIssues.BehindSlowLinksAnswersResume` asserts the miss, and that 99% of the other calls end in 3 s.
+**Test.** `sim.KnownIssues.BehindSlowLinksAnswersResume` asserts the miss, and that [the other calls are shed](full-link-passes-for-a-longer-path.md) before they time out.

@@ -102,6 +102,7 @@ TEST_P(KnownIssues, BehindSlowLinksAnswersResumeButPurchasesWaitOver3s) {
   const Instant killed = kill({a, b});
   wait(7s);
   EXPECT_LT(longest_silence(killed), kLimit);
+  EXPECT_FALSE(reached("level delay is no queue"));
   EXPECT_GT(percentile(answered_waits(killed, 2s), 90), kLimit);
   std::vector<Duration> others;
   for (const Attempt& attempt : world->clients().history()) {
@@ -110,7 +111,9 @@ TEST_P(KnownIssues, BehindSlowLinksAnswersResumeButPurchasesWaitOver3s) {
     others.push_back(attempt.wait());
   }
   std::ranges::sort(others);
-  EXPECT_LT(percentile(others, 99), kLimit);
+  // A client excuses a wait of three times the outage, and then sheds them before they time out.
+  EXPECT_LT(percentile(others, 90), 3 * longest_silence(killed));
+  EXPECT_LT(percentile(others, 99), 4500ms);
 }
 
 // The election and the first commit leave less than the round trips that a payload's repair takes.

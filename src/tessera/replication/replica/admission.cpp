@@ -46,7 +46,9 @@ Duration Admission::less_detour(Duration queue, wire::Grant& grant) {
       at_quorum([](const wire::Status& status) { return Duration(status.intake_wait_us); });
   if (queued_ < context_.now - kMemory) calm_quota_ = grant.quota_bytes;
   const Duration known = detour_.length();
-  if (detour_.review(delay, roster_.all_alive(), bytes_per_s_, context_.now)) {
+  // Behind a shut door a replica fetches at its link's pace, which keeps a true queue level.
+  const Duration tried = context_.membership.is_quorum(grant.open) ? delay : std::min(delay, known);
+  if (detour_.review(tried, roster_.all_alive(), bytes_per_s_, context_.now)) {
     shedding_.on_stall(peers::Paths::kStallPerStep * (delay - known));
     grant.quota_bytes = std::max(grant.quota_bytes, calm_quota_);
     queued_ = Instant::min();
