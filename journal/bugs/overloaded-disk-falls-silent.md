@@ -23,6 +23,8 @@ A log that is over half full rests between writes during a long checkpoint, the 
 
 Each is one run of 40 s on a busy machine. A hold and a purchase are two answers, and each purchase is written twice, so the disks allow about 1,250.
 
+The first version still wrote 4 MiB at once in one run of five. The leader asked for room before each entry, but separate payloads reach the log only later in its turn. It now counts them itself.
+
 **Rejected.**
 
 | Option | Why not |
@@ -33,9 +35,10 @@ Each is one run of 40 s on a busy machine. A hold and a purchase are two answers
 | Comparing the leader's last sync with its heir's | A volume that is limited by a bucket of tokens looks quick whenever it has any to spare, as it has between its checkpoints |
 
 **Cost.** A leader whose disk alone is slow may hold the group at its rate for up to 12 s before it hands over: during a checkpoint, or after its followers' syncs have been slow.
-A disk whose every write takes over 100 ms, while its syncs are quick, gets one entry of up to 1 MiB for each write.
+A disk whose every write takes over 100 ms, while its syncs are quick, gets only 512 KiB for each write.
 
 **Limits.** Only the time of writes tells the rate. A file system without direct writes spends that time in the sync, so there the bound stays at 48 MiB.
-An entry of 1 MiB beside a checkpoint takes over 500 ms on a disk of under 4 MB/s.
+The least backlog of 512 KiB and a rest take over 500 ms beside a checkpoint, on a disk of under 4 MB/s.
+A disk that slows down in the midst of a rush may first have to write one frame of 4 MiB.
 
 **Tests.** `slow_disk.an_overloaded_disk_causes_no_silence`, `overloaded_disks_cause_no_hand_over_through_their_checkpoints`, `a_leader_whose_disk_alone_is_overloaded_hands_over`, and `DiskPaces.*`.

@@ -265,6 +265,7 @@ TEST_P(Hollow, ASnapshotThatNeverEndsFillsNobodysMemory) {
     ASSERT_LT(memory(), 2 * kLogBytes) << second;
   }
   EXPECT_GT(memory(), kLogBytes);
+  EXPECT_FALSE(reached("leader is deaf to clients"));
 }
 
 using LongRepairs = Scenario;

@@ -38,6 +38,8 @@ TEST_F(DiskPaces, TheLogTakesWhatItsDiskWritesInATenthOfASecond) {
 TEST_F(DiskPaces, SlowSyncsAreNoSlowDisk) {
   disk.last_sync_time = 300ms;
   write(4 * kMiB, 40ms);
+  EXPECT_EQ(room(), 10 * kMiB);
+  write(4 * kMiB, 40ms);
   EXPECT_EQ(room(), 120 * kMiB);
 }
 

@@ -204,6 +204,7 @@ bool Pool::expire(const Arrival& arrival, Duration life) {
   const auto& [since, body] = arrival;
   if (body->names > 0 || !body->pooled || since != body->first_seen) return true;
   if (!context_.due(since + life)) return false;
+  if (body->queued) ++lapsed_;
   erase(*body);
   return true;
 }

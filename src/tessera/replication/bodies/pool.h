@@ -47,6 +47,8 @@ class Pool {
   void poll();
   [[nodiscard]] size_t unordered_bytes() const { return unordered_bytes_; }
   [[nodiscard]] bool has_room(bool urgent) const;
+  // How many whole bodies have waited in vain for an entry, and been dropped.
+  [[nodiscard]] uint64_t lapsed() const { return lapsed_; }
 
  private:
   // A sender's newest bodies lie together, and so stay in the cache. One table of all bodies would
@@ -72,6 +74,7 @@ class Pool {
   size_t swept_ = 0;  // This many of the oldest hold no incomplete body.
   size_t unordered_bytes_ = 0;
   size_t offer_turn_ = 0;
+  uint64_t lapsed_ = 0;
 };
 
 }  // namespace tessera::bodies

@@ -41,7 +41,9 @@ bool DiskPace::others_are_quick() {
 void DiskPace::poll(const LogUsage& usage, Duration checkpoint_for) {
   const LogUsage before = std::exchange(seen_, usage);
   if (const Duration wrote_for = usage.writing_time - before.writing_time; wrote_for > 0us) {
-    const Duration backlog = std::max(kBacklog, kSyncsPerBacklog * usage.last_sync_time);
+    // One slow sync is only a hiccup.
+    const Duration sync_time = std::min(usage.last_sync_time, before.last_sync_time);
+    const Duration backlog = std::max(kBacklog, kSyncsPerBacklog * sync_time);
     const uint64_t bytes = usage.written_bytes - before.written_bytes;
     backlog_bytes_ = std::max<uint64_t>(bytes * backlog / wrote_for, kLeastBacklogBytes);
     wrote_at_ = context_.now;

@@ -18,12 +18,15 @@ constexpr int kCommitsToWait = 3;
 
 }  // namespace
 
-Fitness::Fitness(peers::Context& context, const Sharing& sharing, bool heir)
+Fitness::Fitness(peers::Context& context, const bodies::Pool& pool, const Sharing& sharing,
+                 bool heir)
     : context_(context),
+      pool_(pool),
       sharing_(sharing),
       stays_until_(context.now + (heir ? kLeastTimeAsHeir : 0s)),
       had_room_(context.now),
-      period_began_(context.now) {}
+      period_began_(context.now),
+      shed_before_(pool.lapsed()) {}
 
 void Fitness::on_ordered(const bodies::Body& body) {
   ++ordered_;
@@ -39,8 +42,9 @@ void Fitness::review_period(consensus::Leader& leader) {
 }
 
 void Fitness::check_hearing(consensus::Leader& leader) {
-  // A full pool turns away what it hears, and the next leader's would too.
-  const uint64_t shed = context_.counters.bodies_shed;
+  // A full pool turns away what it hears, and a group that is held back lets it lapse. Followers
+  // then offer it again, as they would to the next leader.
+  const uint64_t shed = context_.counters.bodies_shed + pool_.lapsed();
   const bool sheds = std::exchange(shed_before_, shed) != shed;
   if (!sheds && 4 * second_hand_ > 3 * ordered_ && leader.hand_over(kNoReplica)) {
     TESSERA_MARK("leader is deaf to clients");

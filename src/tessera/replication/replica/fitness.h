@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tessera/replication/bodies/body.h"
+#include "tessera/replication/bodies/pool.h"
 #include "tessera/replication/consensus/leader.h"
 #include "tessera/replication/replica/sharing.h"
 
@@ -11,7 +11,7 @@ namespace tessera::replica {
 class Fitness {
  public:
   // `heir` says that the last leader handed over to this one.
-  Fitness(peers::Context& context, const Sharing& sharing, bool heir);
+  Fitness(peers::Context& context, const bodies::Pool& pool, const Sharing& sharing, bool heir);
 
   void on_ordered(const bodies::Body& body);
   // `room` is false while bodies wait for room in the log.
@@ -24,6 +24,7 @@ class Fitness {
   void check_room(consensus::Leader& leader, bool room);
 
   peers::Context& context_;
+  const bodies::Pool& pool_;
   const Sharing& sharing_;
   Instant stays_until_;  // However crowded it is.
   Instant had_room_;
@@ -32,7 +33,7 @@ class Fitness {
   Instant period_began_;
   size_t ordered_ = 0;
   size_t second_hand_ = 0;
-  uint64_t shed_before_ = 0;
+  uint64_t shed_before_;
   int crowded_periods_ = 0;
 };
 

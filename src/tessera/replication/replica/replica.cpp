@@ -322,7 +322,7 @@ void Replica::Parts::order() {
   }
   if (!sequencer || sequencer->term() != context.term)
     sequencer.emplace(context, roster, post, pool, node.is_heir());
-  sequencer->poll(*leader, door.clients(), [this] { return applier.log_has_room(); });
+  sequencer->poll(*leader, door.clients(), [this] { return applier.log_room(); });
 }
 
 bool Replica::Parts::stop_if_diverged() {

@@ -21,7 +21,7 @@ Sequencer::Sequencer(peers::Context& context, peers::Roster& roster, peers::Post
       repliers_(context, roster),
       admission_(context, roster),
       sharing_(context, roster),
-      fitness_(context, sharing_, heir),
+      fitness_(context, pool, sharing_, heir),
       issued_{.term = context.term, .grant = roster.grant().grant} {}
 
 void Sequencer::issue_grant(const consensus::Leader& leader, size_t clients) {
@@ -57,16 +57,17 @@ Duration Sequencer::entry_gap(const consensus::Leader& leader) const {
   return std::max(gap, std::min(leader.commit_time() / 32, settings.heartbeat));
 }
 
-void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier) {
+void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier, uint64_t& room) {
   wire::Entry entry{.replier = replier};
   const size_t most = consensus::bodies_per_entry(post_);
   const uint64_t enough =
-      std::min({kEntryBytes, context_.settings.log_bytes / 64, leader.quorum_room()});
+      std::min({kEntryBytes, context_.settings.log_bytes / 64, leader.quorum_room(), room});
   for (size_t bytes = 0; entry.bodies.size() < most && bytes < enough;) {
     const bodies::BodyPtr body = pool_.take_to_order();
     if (!body) break;
     entry.bodies.push_back(body->ref);
     bytes += body->ref.shape.size() + sizeof *body;  // Memory can be what the quorum lacks.
+    room -= std::min<uint64_t>(room, body->ref.shape.size());
     admission_.on_ordered(*body);
     fitness_.on_ordered(*body);
     if (context_.settings.spread == Spread::kLeader) {
@@ -85,14 +86,15 @@ void Sequencer::note_clocks() {
       "which is right; set them, or start another replica");
 }
 
-void Sequencer::poll(consensus::Leader& leader, size_t clients, const std::function<bool()>& room) {
+void Sequencer::poll(consensus::Leader& leader, size_t clients,
+                     const std::function<uint64_t()>& room) {
   issue_grant(leader, clients);
-  fitness_.poll(leader, !pool_.next_to_order() || room());
+  fitness_.poll(leader, !pool_.next_to_order() || room() > 0);
   if (issued_.busy && between_entries()) context_.wake_at(next_cut_);
   if (!leader.takes_entries() || (context_.in_doubt && roster_.repliers() == 0)) return;
   if (leader.stalled()) return TESSERA_MARK("ordering waits for a commit");
   // Time passes for the service only while a request could be ordered too.
-  if (context_.awaits_time && !between_entries() && roster_.quorum_alive() && room())
+  if (context_.awaits_time && !between_entries() && roster_.quorum_alive() && room() > 0)
     leader.tell_time();
   if (!pool_.next_to_order() || !context_.due(next_cut_)) return;
   // Until the time is known, an entry would get an old one, and revive expired holds.
@@ -100,10 +102,12 @@ void Sequencer::poll(consensus::Leader& leader, size_t clients, const std::funct
   clocks_noted_ = false;
   // The next leader would have to sync these entries before it could even ask for votes.
   if (!roster_.quorum_alive()) return;
-  while (pool_.next_to_order() && room() && leader.quorum_room() > 0) {
+  // Payloads reach the log only later in the turn, so `room` has yet to count them.
+  for (uint64_t left = room();
+       pool_.next_to_order() && left > 0 && room() > 0 && leader.quorum_room() > 0;) {
     const ReplicaId replier = repliers_.choose();
     if (replier == kNoReplica) return TESSERA_MARK("all reply queues full");
-    cut_entry(leader, replier);
+    cut_entry(leader, replier, left);
     next_cut_ = context_.now + entry_gap(leader);
     if (issued_.busy) context_.wake_at(next_cut_);
   }

@@ -14,14 +14,15 @@ class Sequencer {
 
   [[nodiscard]] Term term() const { return issued_.term; }
   [[nodiscard]] bool between_entries() const { return context_.now < next_cut_; }
-  // `room` says whether the log can take another entry.
-  void poll(consensus::Leader& leader, size_t clients, const std::function<bool()>& room);
+  // `room` says how many more bytes the log can take.
+  void poll(consensus::Leader& leader, size_t clients, const std::function<uint64_t()>& room);
 
  private:
   void issue_grant(const consensus::Leader& leader, size_t clients);
   [[nodiscard]] Duration entry_gap(const consensus::Leader& leader) const;
   void note_clocks();
-  void cut_entry(consensus::Leader& leader, ReplicaId replier);
+  // Takes its bytes from `room`.
+  void cut_entry(consensus::Leader& leader, ReplicaId replier, uint64_t& room);
 
   peers::Context& context_;
   peers::Roster& roster_;
