@@ -10,7 +10,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, Web, port_of
-from scenario import BIN, PATIENCE_S, eventually, known_issue, promise, within
+from scenario import BIN, PATIENCE_S, eventually, promise, within
 
 PURCHASES = """users = 1_000_000
 clients = 4
@@ -91,7 +91,6 @@ def test_a_leader_whose_disk_alone_is_overloaded_hands_over():
     eventually(lambda: not metrics(leader)["is_leader"], "another leader")
 
 
-@known_issue
 def test_retries_of_old_keys_hold_up_no_other_event():
     cluster = Cluster.up(replicas=1)
     for name in ("old", "gala"):

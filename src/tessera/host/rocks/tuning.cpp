@@ -8,6 +8,7 @@
 #include "tessera/base/check.h"
 #include "tessera/base/codec.h"
 #include "tessera/base/last_words.h"
+#include "tessera/host/os/read_clock.h"
 #include "tessera/host/rocks/checksums.h"
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/held_writes.h"
@@ -38,6 +39,18 @@ void check_footer(const std::filesystem::path& table) {
   }
 }
 
+class TimedFile final : public rocksdb::FSRandomAccessFileOwnerWrapper {
+ public:
+  using FSRandomAccessFileOwnerWrapper::FSRandomAccessFileOwnerWrapper;
+
+  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
+                         rocksdb::Slice* result, char* scratch,
+                         rocksdb::IODebugContext* debug) const override {
+    const os::ReadClock::Read timed;
+    return target()->Read(offset, size, options, result, scratch, debug);
+  }
+};
+
 class GuardedFiles final : public rocksdb::FileSystemWrapper {
  public:
   using FileSystemWrapper::FileSystemWrapper;
@@ -55,6 +68,7 @@ class GuardedFiles final : public rocksdb::FileSystemWrapper {
     } catch (const DiskError& error) {
       return rocksdb::IOStatus::IOError(error.what());
     }
+    if (status.ok()) *file = std::make_unique<TimedFile>(std::move(*file));
     return status;
   }
 

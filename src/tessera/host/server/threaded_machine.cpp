@@ -21,13 +21,16 @@ ThreadedMachine::ThreadedMachine(std::shared_ptr<state::Backend> backend, Digest
       apply_("apply", home),
       fetch_("fetch", home, kFetchThreads),
       checkpoint_("checkpoint", home),
-      files_("snapshot", home) {}
+      files_("snapshot", home) {
+  apply_.post([this] { apply_reads_.time_this_thread(); });
+}
 
 void ThreadedMachine::stop() {
   // All queues go before any thread is awaited, because an install makes two wait for each other.
   const std::array workers{&apply_, &fetch_, &checkpoint_, &files_};
   for (Worker* worker : workers) worker->stop();
   for (Worker* worker : workers) worker->join();
+  read_ahead_.stop();
   home_.discard_tasks();
   jobs_.clear();
 }

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "tessera/host/server/digesting_service.h"
+#include "tessera/host/server/read_ahead.h"
 #include "tessera/host/server/worker.h"
 #include "tessera/replication/ports/machine.h"
 
@@ -19,6 +20,8 @@ class ThreadedMachine final : public Machine, public Snapshots {
   void submit(std::unique_ptr<Job> job) override;
   void checkpoint(Bytes meta, std::function<void()> durable) override;
   [[nodiscard]] bool needs_gap_unmarked() const override { return needs_gap_unmarked_; }
+  [[nodiscard]] bool wants_read_ahead() override { return read_ahead_.wanted(); }
+  void read_ahead(const Request& request) override { read_ahead_.add(request); }
 
   void open(uint64_t id, std::function<void(Snapshot)> opened) override;
   void read(uint64_t id, std::string file, uint64_t offset, uint32_t size,
@@ -57,6 +60,8 @@ class ThreadedMachine final : public Machine, public Snapshots {
   DigestingService service_;                                          // Belongs to `apply_`.
   std::map<uint64_t, std::shared_ptr<const state::Export>> exports_;  // Belongs to `files_`.
   std::atomic<bool> needs_gap_unmarked_ = service_.gap_takes_lost_cursor();
+  os::ReadClock apply_reads_;
+  ReadAhead read_ahead_{backend_, apply_reads_, home_};
   Worker apply_;
   Worker fetch_;       // Answers that need the disk.
   Worker checkpoint_;  // Makes a frozen state durable.

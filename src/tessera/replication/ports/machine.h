@@ -38,6 +38,10 @@ class Machine {
   // Whether the gap that follows the state of the start, or of the last install, must not be marked
   // as `stepped`. A state that an earlier release restored may need that.
   [[nodiscard]] virtual bool needs_gap_unmarked() const { return false; }
+  // Whether the service is held up by reads of the disk, and would gain from hearing of the writes
+  // that come next. That is a hint which changes nothing, so they need not have committed.
+  [[nodiscard]] virtual bool wants_read_ahead() { return false; }
+  virtual void read_ahead(const Request& /*request*/) {}
 };
 
 // Snapshot files, going out and coming in. Completions run as they do for Machine.

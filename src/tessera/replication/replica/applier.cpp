@@ -150,6 +150,20 @@ void Applier::dispatch() {
   }
 }
 
+void Applier::read_ahead() {
+  if (batches_ == 0) return;
+  read_through_ = std::min(std::max({read_through_, applied_, log_.base()}), log_.last());
+  while (machine_.wants_read_ahead() && read_through_ < log_.last()) {
+    const consensus::HeldEntry& entry = *log_.at(++read_through_);
+    for (const bodies::BodyPtr& body : entry.held) {
+      wire::CoreReader reader(body->content.core(), body->ref.origin.from_operator, entry.format());
+      for (Request request; reader.next(request);) {
+        if (request.kind != RequestKind::kRead) machine_.read_ahead(request);
+      }
+    }
+  }
+}
+
 void Applier::on_applied(std::vector<replies::AppliedEntry> entries) {
   --batches_;
   for (replies::AppliedEntry& applied : entries) {
@@ -297,6 +311,7 @@ void Applier::forget_entries() {
 void Applier::poll() {
   if (hollow_budget_) hollow_budget_->poll();
   disk_pace_.poll(disk_.usage(), checkpointing_ ? context_.now - checkpoint_began_ : 0us);
+  read_ahead();
   dispatch();
   trim_log();
   if (!installing_ && !hollow_budget_) eraser_.poll(trimmed_for_);

@@ -43,6 +43,7 @@ class Applier {
   void notice_hollow();
   void on_state_loaded();
   void dispatch();
+  void read_ahead();
   void on_applied(std::vector<replies::AppliedEntry> entries);
   [[nodiscard]] bool peer_needs_checkpoint() const;
   [[nodiscard]] bool checkpoint_due() const;
@@ -69,7 +70,8 @@ class Applier {
   CheckpointMeta dispatched_;  // The state once every submitted batch has run.
   Index applied_;
   Duration wait_{};
-  Index timed_{};  // The commit, when it was last looked at.
+  Index timed_{};         // The commit, when it was last looked at.
+  Index read_through_{};  // The last entry whose writes the machine has heard of in advance.
   size_t batches_ = 0;
   Instant paused_until_;
   Instant nobody_lagged_ = context_.now;  // The last time that no peer was catching up.

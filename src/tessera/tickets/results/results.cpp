@@ -3,6 +3,7 @@
 #include "tessera/base/hooks.h"
 #include "tessera/base/prefetch.h"
 #include "tessera/compat/results/unkeyed.h"
+#include "tessera/tickets/results/read_ahead.h"
 
 namespace tessera::results {
 
@@ -37,11 +38,6 @@ constexpr size_t kMaxTrail = 4'000'000;
 
 // Before this format, an ID with a strand's mark and no draw runs again if format 3 filed it.
 constexpr uint8_t kDrawlessFormat = 5;
-
-Caller caller_of(const Request& request) {
-  return {request.scope,
-          wire::is_on_strand(request) ? wire::strand_of(request.id) : request.id.client};
-}
 
 bool send(const Outcome& outcome, AnswerSink& sink) {
   sink.answer(outcome.stamp, outcome.result);
