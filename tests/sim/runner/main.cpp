@@ -30,6 +30,7 @@ struct Options {
   bool from_format_3 = false;
   bool host_changes = false;
   bool spills = false;
+  bool recordings = false;
   bool moves = false;
   Plot plot = Plot::kBustle;
   bool marks = false;
@@ -65,7 +66,7 @@ void work(const Options& options, Totals& totals) {
                           options.upgrade,
                           options.host_changes,
                           options.spills,
-                          /*recordings=*/false,
+                          options.recordings,
                           options.from_format_3};
   for (uint64_t offset = totals.taken++; offset < options.count; offset = totals.taken++) {
     const uint64_t seed = options.first + offset;
@@ -125,6 +126,7 @@ int main(int argc, char** argv) {
   app.add_flag("--upgrade", options.upgrade, "Two releases are mixed, and the format is switched");
   app.add_flag("--from-format-3", options.from_format_3, "Even seeds too, as the odd ones do")
       ->needs("--upgrade");
+  app.add_flag("--recordings", options.recordings, "Recorded datagrams come again after restarts");
   app.add_flag("--clocks", options.clocks, "All clocks step, and whole groups are out for seconds");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
   using tessera::sim::Plot;
