@@ -10,6 +10,8 @@ A vouch for files without a mark of their own now gives `Proof::kMoved`, and tha
 Three witnesses, as after a reboot, were rejected: two old copies and the fourth replica would be a majority. A token that `vacate` prints and `vouch` demands would break every script that follows 0.3.0's runbook.
 The cost is that a moved majority does not sell while another replica is down, until the operator adds the flag.
 
-**Still open.** If a majority is moved without `vacate`, the old hosts are a majority by themselves. No rule in the new copies can reach them.
+**Still open.** If a majority is moved without `vacate`, the old hosts are a majority by themselves. [No rule can prevent that](../lines-of-stays.md#a-majority-that-moves-without-vacate).
+
+The script requires that first sale, so it cannot tell any more. The test has the same steps, but requires that the first sale waits for A and B.
 
 **Test.** `scenarios.left_behind.a_move_without_vacate_loses_no_sale`. `a_move_of_a_majority_without_vacate_loses_no_sale` is expected to fail.

@@ -166,9 +166,9 @@ TEST(Seeds, ASeedAlwaysGivesTheSameRun) {
 
 // A fixed seed must fail the check that is meant for this bug. Returns the first that does.
 uint64_t expect_caught(const std::string& name, std::string_view check,
-                       const Hardship& hardship = {}, uint64_t seeds = kFixedSeeds) {
+                       const Hardship& hardship = {}) {
   const PlantedBug bug(name);
-  for (uint64_t seed = 1; seed <= seeds; ++seed) {
+  for (uint64_t seed = 1; seed <= kFixedSeeds; ++seed) {
     if (run_seed(seed, 0, hardship).violation.value_or("").starts_with(check)) return seed;
   }
   ADD_FAILURE() << name << " passes the check on " << check;
@@ -182,11 +182,9 @@ TEST(PlantedBugs, NoDuplicateCheck) { expect_caught("no_duplicate_check", "model
 TEST(PlantedBugs, GapUnmarked) { expect_caught("gap_unmarked", "model", {.clocks = true}); }
 TEST(PlantedBugs, LocalRead) { expect_caught("local_read", "linearizable"); }
 TEST(PlantedBugs, NoProbation) { expect_caught("no_probation", "agreement", {.rollbacks = true}); }
-// About one seed in 300 shows it, so the fixed seeds would often miss it by chance.
 TEST(PlantedBugs, StaleProofCounts) {
   const Hardship hardship{.rollbacks = true, .host_changes = true};
-  expect_one_pass(expect_caught("stale_proof_counts", "agreement", hardship, 10 * kFixedSeeds),
-                  hardship);
+  expect_one_pass(expect_caught("stale_proof_counts", "agreement", hardship), hardship);
 }
 TEST(PlantedBugs, WipedReplicaVotes) { expect_caught("wiped_replica_votes", "learner"); }
 

@@ -6,8 +6,20 @@ namespace {
 
 class Unproven : public BenchTop {
  protected:
-  // Without stays, which have tests of their own.
-  Unproven() { context.pledged = kOldestFormat; }
+  // The others have all recorded its stay, so only their testimony is lacking.
+  Unproven() {
+    context.format = wire::kStaysFormat;
+    settle();
+    for (const ReplicaId id : {1, 2, 3, 4}) {
+      node.on_stay_answer(id, {.asker = context.id,
+                               .asked_by = context.run,
+                               .id = id,
+                               .incarnation = Incarnation::kFounder,
+                               .stays = log.stays(),
+                               .synced = log.stays().at(0),
+                               .voters = std::vector(5, Incarnation::kFounder)});
+    }
+  }
 
   // The witness's log is of term 1.
   void testify(ReplicaId id, uint64_t term, uint64_t last, ReplicaSet backed = 0,

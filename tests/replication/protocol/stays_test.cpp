@@ -106,7 +106,7 @@ TEST_F(Stays, ANewIncarnationHearsThree) {
   EXPECT_TRUE(stays.confirmed());
 }
 
-TEST_F(Stays, ChangeNeitherWireNorLogBeforeTheSwitch) {
+TEST_F(Stays, ChangeNeitherWireNorLogBeforeThePledge) {
   context.format = context.pledged = wire::kStaysFormat - 1;
   consensus::Stays stays(parts, Proof::kNone);
   stays.poll();

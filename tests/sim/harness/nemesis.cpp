@@ -379,6 +379,7 @@ void Nemesis::roll_back(ReplicaId id) {
   const std::span away(others.data(), others.size() / 2);
   const std::span holders(others.begin() + std::ssize(away), others.end());
   const bool on_a_second_host = host_changes_ && random_.chance(0.3);
+  if (on_a_second_host && random_.chance(0.5)) return return_in_a_lull(id, away, holders);
   if (on_a_second_host) run_on_a_second_host(id, away);
   for (const ReplicaId other : away) {
     (this->*random_.one_of({&Nemesis::crash, &Nemesis::pause, &Nemesis::split}))(other);
@@ -395,6 +396,29 @@ void Nemesis::roll_back(ReplicaId id) {
   for (const ReplicaId other : away) world_.revive(other);
   world_.revive(id);
   world_.run_for(random_.between(0ms, 1s));
+}
+
+// The same change of host, but other faults seldom leave each of its steps the time that it takes.
+void Nemesis::return_in_a_lull(ReplicaId id, std::span<const ReplicaId> away,
+                               std::span<const ReplicaId> holders) {
+  const auto await_it = [&] {
+    const Instant end = world_.now() + 1s;
+    while (world_.now() < end && !world_.node(id).report().ready) world_.run_for(20ms);
+  };
+  world_.heal();
+  await_it();
+  run_on_a_second_host(id, away);
+  await_it();
+  for (const ReplicaId other : away) world_.node(other).cut_power();
+  world_.run_for(random_.between(200ms, 800ms));
+  for (const ReplicaId other : holders) world_.node(other).cut_power();
+  world_.fabric().set_filter({});
+  return_to_host(id);
+  world_.run_for(random_.between(0ms, 50ms));
+  for (const ReplicaId other : away) world_.revive(other);
+  world_.revive(id);
+  world_.run_for(random_.between(300ms, 1s));
+  for (const ReplicaId other : holders) restart_later(other);
 }
 
 void Nemesis::replace(ReplicaId id) {

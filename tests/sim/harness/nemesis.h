@@ -54,6 +54,8 @@ class Nemesis {
   void run_on_a_second_host(ReplicaId id, std::span<const ReplicaId> unaware);
   // Takes it back to the host that it last left, and its volume back to what that host last saw.
   void return_to_host(ReplicaId id);
+  void return_in_a_lull(ReplicaId id, std::span<const ReplicaId> away,
+                        std::span<const ReplicaId> holders);
   void replace(ReplicaId id);
   void hand_over(ReplicaId id);
   void drain(ReplicaId id);

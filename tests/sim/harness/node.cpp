@@ -1,10 +1,11 @@
 #include "sim/harness/node.h"
 
+#include "sim/harness/records.h"
 #include "sim/harness/violation.h"
 #include "sim/harness/watched_log.h"
 #include "tessera/base/codec.h"
 #include "tessera/base/hooks.h"
-#include "tessera/host/storage/data_directory.h"
+#include "tessera/host/storage/vacate.h"
 
 namespace tessera::sim {
 namespace {
@@ -26,7 +27,23 @@ struct Found {
   std::shared_ptr<storage::LogParts> log;
   replica::Recovery recovery;
   std::unique_ptr<StateMachine> state;
+  bool lacks_a_stay;  // One of its own, of which it has told a peer.
 };
+
+wire::Stay stay_of(const Life& life, const std::vector<wire::Stay>& stays) {
+  const auto found = std::ranges::find_if(stays, [&life](const wire::Stay& stay) {
+    return stay.id == life.id && stay.incarnation == life.incarnation;
+  });
+  return found == stays.end() ? wire::Stay{life.id, life.incarnation} : *found;
+}
+
+std::vector<wire::Stay> stays_in(const Packet& packet) {
+  const std::optional<wire::PeerMessage> message = peer_message(packet);
+  if (!message) return {};
+  if (const auto* ask = std::get_if<wire::StayAsk>(&*message)) return ask->stays;
+  if (const auto* answer = std::get_if<wire::StayAnswer>(&*message)) return answer->stays;
+  return {};
+}
 
 }  // namespace
 
@@ -40,6 +57,8 @@ class Node::Server final : private Observer {
         run_(around_.scheduler.random().uid()),
         directory_(std::move(found.directory)),
         vouched_(found.recovery.proof() == Proof::kVouched),
+        moved_(found.recovery.proof() >= Proof::kMoved),
+        lacks_a_stay_(found.lacks_a_stay),
         process(
             around_.scheduler, [this] { begin_turn(); }, [this] { return end_turn(); }),
         socket_(around_.fabric, node.address(), run_,
@@ -58,6 +77,7 @@ class Node::Server final : private Observer {
     if (!node.diverged_.empty()) replica.stay_stopped(node.diverged_);
     socket_.watch([this](const Packet& packet) {
       around_.oracle.sent(life_, packet);
+      if (!node_.proven_ || vouched_ || moved_) note_stay(stay_of(life_, stays_in(packet)));
       process.spend(node_.paces_.per_datagram);
     });
   }
@@ -69,6 +89,11 @@ class Node::Server final : private Observer {
   [[nodiscard]] Duration slewed() const {
     const auto [since, gain] = node_.slew_;
     return std::chrono::duration_cast<Duration>((around_.scheduler.now() - since) * gain);
+  }
+
+  void note_stay(const wire::Stay& stay) {
+    wire::Stay& told = node_.latest_told_.try_emplace(life_.incarnation, stay).first->second;
+    told = std::max(told, stay);
   }
 
   void begin_turn() {
@@ -145,11 +170,19 @@ class Node::Server final : private Observer {
   void proof_changed(Proof proof) override {
     directory_->set_proof(proof);
     node_.proven_ = proof != Proof::kNone;
+    try {
+      if (moved_ && proof == Proof::kNewest) directory_->forget_move();
+    } catch (const storage::DiskError& error) {
+      return exit(error.what(), false);
+    }
     if (!std::exchange(vouched_, false) || node_.proven_) return;
+    require(lacks_a_stay_, "vouch: that for replica {} falls, though its disk has its latest stay",
+            life_.id);
     // A peer knows of a start that was cut short. The runbook says to vouch once more.
     process.after(100ms, [this] {
       if (node_.proven_) return;
-      node_.vouched_ = node_.proven_ = true;
+      node_.vouch_ = Proof::kVouched;
+      node_.proven_ = true;
       exit("it is vouched for again", false);
       around_.scheduler.after(0us, [&node = node_] { node.start(); });
     });
@@ -185,6 +218,8 @@ class Node::Server final : private Observer {
   Run run_;
   std::unique_ptr<storage::DataDirectory> directory_;
   bool vouched_;
+  bool moved_;
+  bool lacks_a_stay_;
   std::shared_ptr<std::string> exiting_;
   std::deque<std::pair<PacketPtr, Instant>> bodies_;  // And when each came.
 
@@ -228,18 +263,21 @@ void Node::start() {
   });
 }
 
+storage::DirectoryOptions Node::directory_options() {
+  return {.folder = kDataFolder,
+          .marks_folder = kMarksFolder,
+          .owner = owner_of(id_),
+          .log_bytes = surroundings_.settings.log_bytes,
+          .random = [this] { return surroundings_.scheduler.random().next(); },
+          .memory = memory_};
+}
+
 void Node::boot(std::string rejoin_reason) {
   Scheduler& scheduler = surroundings_.scheduler;
   scheduler.trace(1, "r{} starts on machine {}", id_, ip());
   ++starts_;
   try {
-    auto directory = std::make_unique<storage::DataDirectory>(
-        disk_, storage::DirectoryOptions{.folder = kDataFolder,
-                                         .marks_folder = kMarksFolder,
-                                         .owner = owner_of(id_),
-                                         .log_bytes = surroundings_.settings.log_bytes,
-                                         .random = [&] { return scheduler.random().next(); },
-                                         .memory = memory_});
+    auto directory = std::make_unique<storage::DataDirectory>(disk_, directory_options());
     release_ = std::max(release_, directory->pledged());
     for (;;) {
       if (!rejoin_reason.empty()) directory->rejoin(std::exchange(rejoin_reason, {}));
@@ -258,20 +296,27 @@ void Node::boot(std::string rejoin_reason) {
                  : CheckpointMeta{.membership = founding_membership(addresses_.size())});
         const Life life{id_, incarnation_};
         Oracle& oracle = surroundings_.oracle;
+        wire::Stay stay = stay_of(life, {});
         storage::OpenedLog log =
             directory->open_log([&](RecordKind kind, Index index, ByteView record) {
               oracle.synced(life, oracle.logged(life, kind, index, record));
+              if (kind == RecordKind::kVote)
+                stay = stay_of(life, wire::decode_vote(record).value().stays);
               return recovery.add(kind, index, record);
             });
         if (log.parts && recovery.finish()) {
-          if (std::exchange(vouched_, false)) directory->set_proof(log.proof = Proof::kVouched);
-          require(lost_ || !proven_ || log.proof != Proof::kNone,
+          if (const auto vouch = std::exchange(vouch_, {}))
+            directory->set_proof(log.proof = *vouch);
+          const bool proven = log.proof != Proof::kNone && log.proof != Proof::kMovedWithoutVouch;
+          require(lost_ || !proven_ || proven,
                   "proof: replica {} has lost its proof, but neither its disk nor its memory", id_);
-          proven_ = log.proof != Proof::kNone;
+          proven_ = proven;
+          const auto told = latest_told_.find(incarnation_);
           recovery.set_proof(log.proof);
           server_ = std::make_unique<Server>(
               *this, Found{std::move(directory), std::move(log.parts), std::move(recovery),
-                           surroundings_.workload.open(state_)});
+                           surroundings_.workload.open(state_),
+                           told != latest_told_.end() && told->second > stay});
           return;
         }
         rejoin_reason = log.parts ? "entries are missing" : log.problem;
@@ -304,10 +349,19 @@ void Node::reboot() {
   proven_ = false;
 }
 
-void Node::vouch() {
+Node::Image Node::move() {
+  kill();
+  Image left = image();
+  reboot();
+  storage::write_move_record(disk_, directory_options(), incarnation_);
+  return left;
+}
+
+void Node::vouch(Proof proof) {
   kill();
   surroundings_.scheduler.trace(1, "r{} is vouched for", id_);
-  vouched_ = proven_ = true;
+  vouch_ = proof;
+  proven_ = true;
   diverged_.clear();
 }
 

@@ -5,6 +5,7 @@
 #include "sim/harness/fake_machine.h"
 #include "sim/harness/fake_spill_file.h"
 #include "sim/harness/names.h"
+#include "tessera/host/storage/data_directory.h"
 #include "tessera/host/storage/fake_disk.h"
 #include "tessera/host/storage/fake_memory.h"
 #include "tessera/replication/replica/replica.h"
@@ -54,7 +55,9 @@ class Node {
   // Loses both.
   void reboot();
   // Kills it, and gives its next start the operator's word.
-  void vouch();
+  void vouch(Proof proof = Proof::kVouched);
+  // Its files go to a new machine at the same address. Returns the one that they leave.
+  Image move();
   // Gives it the release whose newest format this is, and restarts it if it ran another. The
   // previous release is this code, but it pledges no later format. If it refuses the files, this
   // one is put back.
@@ -116,6 +119,7 @@ class Node {
   class Server;
 
   void harm(std::string_view how);
+  [[nodiscard]] storage::DirectoryOptions directory_options();
   void boot(std::string rejoin_reason);
 
   Surroundings surroundings_;
@@ -138,7 +142,9 @@ class Node {
   uint8_t release_ = kLogFormat;
   bool lost_ = true;
   bool proven_ = true;
-  bool vouched_ = false;
+  std::optional<Proof> vouch_;
+  std::map<Incarnation, wire::Stay>
+      latest_told_;  // Of its own stays, in any run and from any disk.
   std::string diverged_;
   std::unique_ptr<Server> server_;
 };

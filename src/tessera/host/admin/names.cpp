@@ -30,6 +30,12 @@ std::string describe_wait(GroupId group, ReplicaId replica, const replica::Repor
   for (ReplicaId id = 0; id < kMaxReplicas; ++id) {
     if (contains(report.awaited, id)) ids.push_back(id);
   }
+  if (report.left_behind) {
+    return fmt::format(
+        "it waits for replica {}: its files were left behind by a move, and the new copy has run "
+        "since. Stop it, and start that copy. Otherwise it rejoins once the others have a leader",
+        fmt::join(ids, " or "));
+  }
   if (report.moved) {
     return fmt::format(
         "it waits for replica {}: it is a copy, and every other replica must learn that the "

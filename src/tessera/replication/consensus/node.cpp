@@ -87,6 +87,10 @@ bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
     TESSERA_MARK("leader exposes an old disk");
     return false;
   }
+  if (stays_.left_behind() && parts_.roster.may_lead(from.from)) {
+    TESSERA_MARK("a copy that was left behind rejoins");
+    return false;
+  }
   if (follower() == nullptr) become<Follower>("another candidate won", parts_);
   // An append may be a late copy, from a leader long gone. Only statuses are numbered.
   if (parts_.roster.may_lead(from.from)) {
@@ -103,12 +107,13 @@ bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
 
 void Node::on_inquiry(const peers::Sender& from, const wire::Inquiry& inquiry) {
   if (from.stray) return;  // With witnesses it would begin a new term, as it hears no leader.
+  if (stays_.left_behind()) return;
   const peers::Context& context = parts_.context;
   const RaftLog& log = parts_.log;
   parts_.post.to_sender(
-      from,
-      wire::Testimony{inquiry.run, log.vote_synced(), log.last(), log.term_at(log.last()),
-                      context.backed, context.membership, log.receipt(from.from), voted_for_});
+      from, wire::Testimony{inquiry.run, log.vote_synced(), log.last(), log.term_at(log.last()),
+                            context.backed, context.membership, log.receipt(from.from), voted_for_,
+                            stays_.own_to_tell()});
 }
 
 void Node::on_testimony(const wire::PeerHeader& from, wire::Testimony testimony) {
@@ -134,24 +139,33 @@ void Node::on_receipt(const wire::Receipt& receipt) {
 
 void Node::on_stay_ask(const peers::Sender& from, wire::StayAsk ask) {
   if (stays_.on_ask(from, std::move(ask))) on_later_stay();
+  if (probation_) probation_->on_stays();
 }
 
 void Node::on_stay_answer(ReplicaId from, wire::StayAnswer answer) {
   if (stays_.on_answer(from, std::move(answer))) on_later_stay();
+  if (probation_) probation_->on_stays();
 }
 
 void Node::on_later_stay() {
   TESSERA_MARK("a later stay overturns a proof");
-  lose_proof("its proof is stale: a peer remembers that another copy of its files has run since");
+  const bool news = lose_proof(
+      "its proof is stale: a peer remembers that another copy of its files has run since");
+  // It may have heard its witnesses since it lost its proof.
+  if (!news && stays_.left_behind()) withdraw();
 }
 
 bool Node::lose_proof(std::string_view why) {
   // A machine that is restored with its memory goes on without a start.
   if (!probation_) probation_.emplace(parts_, stays_, Proof::kNewest);
   if (!probation_->on_exposed(why)) return false;
+  withdraw();
+  return true;
+}
+
+void Node::withdraw() {
   vote_to_send_.reset();
   become<Follower>("its disk is an old one", parts_);
-  return true;
 }
 
 void Node::on_tail_ask(ReplicaId from, const wire::TailAsk& ask) {

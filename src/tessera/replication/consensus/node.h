@@ -24,7 +24,8 @@ class Node {
   // A peer logs stays, and this disk has not pledged to. Every voter pledges before the switch, so
   // it is an old disk, whatever its proof says. No stay would show a move from that long ago.
   void on_missed_switch();
-  // False if the leader knows of an acknowledgement that this disk has lost.
+  // False if the leader knows of an acknowledgement that this disk has lost, or this copy was left
+  // behind.
   [[nodiscard]] bool on_append(const wire::PeerHeader& from, wire::Append append);
   void on_inquiry(const peers::Sender& from, const wire::Inquiry& inquiry);
   void on_testimony(const wire::PeerHeader& from, wire::Testimony testimony);
@@ -55,9 +56,10 @@ class Node {
   [[nodiscard]] Role role() const;
   // What its probation allows, whether or not it is a member: kWithheld, kMayVote or kProven.
   [[nodiscard]] Readiness readiness() const;
-  // These four are explained in Probation and Stays.
+  // These five are explained in Probation and Stays.
   [[nodiscard]] bool on_probation() const { return probation_.has_value(); }
   [[nodiscard]] bool moved() const { return stays_.moved(); }
+  [[nodiscard]] bool left_behind() const { return stays_.left_behind(); }
   [[nodiscard]] bool awaits_witnesses() const { return probation_ && probation_->waiting(); }
   [[nodiscard]] ReplicaSet awaited() const { return probation_ ? probation_->awaited() : 0; }
   // Whether it stood in this term because the last leader asked it to.
@@ -79,6 +81,7 @@ class Node {
   void on_later_stay();
   // Returns whether that is news, and is not overruled by a vouch.
   bool lose_proof(std::string_view why);
+  void withdraw();
   void poll_election();
   void poll_probation();
   // Has the follower take a witness's log, or else the leader's again. A copy is as safe as late

@@ -18,8 +18,9 @@ constexpr int kQuietWait = 2;
 Probation::Probation(Parts& parts, const Stays& stays, Proof proof)
     : parts_(parts), stays_(stays), began_(parts.context.now) {
   const peers::Context& context = parts.context;
-  if (proof == Proof::kNone && context.size() > 1 && !context.settings.trust_unproven_disks &&
-      !TESSERA_PLANTED("no_probation")) {
+  const bool proven = proof == Proof::kNewest || proof == Proof::kVouched;
+  if ((!proven || stays.left_behind()) && context.size() > 1 &&
+      !context.settings.trust_unproven_disks && !TESSERA_PLANTED("no_probation")) {
     TESSERA_MARK("start without a proof");
     witnesses_.emplace(context.id);
   }
@@ -28,18 +29,32 @@ Probation::Probation(Parts& parts, const Stays& stays, Proof proof)
 void Probation::on_testimony(const wire::PeerHeader& from, wire::Testimony testimony) {
   const peers::Context& context = parts_.context;
   if (!witnesses_ || testimony.asked_by != context.run) return;
+  if (stays_.left_behind() || stays_.is_left_behind(testimony.stay)) return;
   if (waiting()) hindered_ = context.now;
   if (abstains()) led_ = context.now;
   witnesses_->hear(from, std::move(testimony), parts_.log.end(), context.membership);
+  if (stays_.vouched() && waiting() && witnesses_->answered() == context.others()) {
+    TESSERA_MARK("a vouch stands in for witnesses");
+    witnesses_.reset();
+  }
+}
+
+void Probation::on_stays() {
+  if (!witnesses_) return;
+  const auto left_behind = [this](const wire::Stay& stay) {
+    return stays_.left_behind() || stays_.is_left_behind(stay);
+  };
+  witnesses_->dismiss(left_behind, parts_.log.end(), parts_.context.membership);
 }
 
 bool Probation::on_exposed(std::string_view why) {
   const peers::Context& context = parts_.context;
   if (stays_.vouched() || TESSERA_PLANTED("no_probation") || std::exchange(exposed_, true))
     return false;
-  context.observer.note(
-      std::string(why) +
-      ". It takes no part until it has heard a majority of the group besides itself");
+  context.observer.note(std::string(why) + ". It takes no part until " +
+                        (stays_.left_behind()
+                             ? "the others have a leader, and it has rejoined them"
+                             : "it has heard a majority of the group besides itself"));
   if (!witnesses_) witnesses_.emplace(context.id);
   context.observer.proof_changed(Proof::kNone);
   return true;
@@ -47,7 +62,7 @@ bool Probation::on_exposed(std::string_view why) {
 
 void Probation::poll() {
   peers::Context& context = parts_.context;
-  if (!witnesses_ || !context.due(inquiry_due_)) return;
+  if (!witnesses_ || stays_.left_behind() || !context.due(inquiry_due_)) return;
   inquiry_due_ = context.now + context.settings.heartbeat;
   context.wake_at(inquiry_due_);
   parts_.post.to_peers(context.others(), wire::Inquiry{context.run});
@@ -137,14 +152,20 @@ ReplicaSet Probation::awaited() const {
   if (stays_.astray() || context.now < began_ + kQuietWait * context.settings.election_timeout) {
     return 0;
   }
-  if (waiting()) return context.others() & ~witnesses_->heard();
-  if (!stays_.confirmed()) return context.others() & ~stays_.heard();
+  if (!stays_.left_behind()) {
+    const ReplicaSet unaware = stays_.confirmed() ? 0 : context.others() & ~stays_.heard();
+    if (stays_.moved() && unaware != 0) return unaware;
+    if (waiting()) return context.others() & ~witnesses_->heard();
+    if (!stays_.confirmed()) return unaware;
+  }
   const bool held_back =
       abstains() || (!reaches_floor(parts_.log.end()) && best_witness() == kNoReplica);
   if (!held_back || leader_known()) return 0;
   ReplicaSet missing = 0;
   for (ReplicaId id = 0; id < context.size(); ++id) {
-    if (!parts_.roster.alive(id) || !parts_.roster.votes(id)) missing |= only(id);
+    const bool votes =
+        stays_.left_behind() ? parts_.roster.would_vote(id) : parts_.roster.votes(id);
+    if (!parts_.roster.alive(id) || !votes) missing |= only(id);
   }
   return context.others() & missing;
 }

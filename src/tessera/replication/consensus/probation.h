@@ -12,6 +12,9 @@ namespace tessera::consensus {
 // a majority counted on. It asks its peers, and promises nothing that their testimony does not show
 // to be safe. Timers only choose among safe steps: none ends a wait. With or without a proof, it
 // promises nothing until its stay is confirmed.
+//
+// Files that were moved wait for all the others anyway, and the original may have run since the
+// vouch. So they ask too, and their vouch stands in only for witnesses that no longer exist.
 class Probation {
  public:
   Probation(Parts& parts, const Stays& stays, Proof proof);
@@ -19,6 +22,8 @@ class Probation {
   void on_testimony(const wire::PeerHeader& from, wire::Testimony testimony);
   // A peer has shown its disk to be an old one. Returns whether it must now ask for witnesses.
   [[nodiscard]] bool on_exposed(std::string_view why);
+  // It has heard of stays, which may show that it or a witness was left behind.
+  void on_stays();
   void poll();
 
   [[nodiscard]] bool unproven() const { return witnesses_.has_value(); }

@@ -29,13 +29,37 @@ Stays::Stays(Parts& parts, Proof proof)
     : parts_(parts),
       trusted_(parts.context.settings.trust_unproven_disks || TESSERA_PLANTED("no_probation") ||
                TESSERA_PLANTED("stale_proof_counts")),
-      vouch_(proof >= Proof::kVouched ? std::optional(proof) : std::nullopt),
-      must_begin_(proof == Proof::kNone || (trusted_ && vouch_)) {}
+      vouched_(proof == Proof::kVouched || proof == Proof::kMoved),
+      moved_(proof == Proof::kMoved || proof == Proof::kMovedWithoutVouch),
+      must_begin_(proof == Proof::kNone || (trusted_ && asks_first())) {}
+
+void Stays::on_exposed() {
+  must_begin_ = began_ || !moved_;
+  confirmed_ = vouched_ = false;
+}
+
+bool Stays::is_left_behind(const wire::Stay& stay) const {
+  return stay.is_hearsay() ||
+         stay.line() < latest_stay(parts_.log.stays(), stay.id, stay.incarnation).line();
+}
+
+// If a power cut could undo the stay of a move that a peer has recorded, the next start would take
+// that stay for another copy's.
+wire::Stay Stays::own_to_tell() const {
+  const wire::Stay stay = own();
+  const wire::Stay synced = latest_stay(parts_.log.synced_stays(), stay.id, stay.incarnation);
+  return !stay.is_hearsay() && stay.line() > synced.line() ? synced : stay;
+}
 
 std::vector<wire::Stay> Stays::to_tell() const {
   std::vector<wire::Stay> stays = parts_.log.stays();
+  std::ranges::replace(stays, own(), own_to_tell());
   stays.resize(std::min(stays.size(), wire::Stay::kMaxKept));
   return stays;
+}
+
+bool Stays::is_own(const wire::Stay& stay) const {
+  return stay.id == parts_.context.id && stay.incarnation == parts_.context.incarnation;
 }
 
 wire::Stay Stays::own() const {
@@ -54,9 +78,6 @@ wire::StayAsk Stays::question(ReplicaSet pass_to) const {
 
 void Stays::record(const std::vector<wire::Stay>& stays) {
   const peers::Context& context = parts_.context;
-  const auto is_own = [&](const wire::Stay& stay) {
-    return stay.id == context.id && stay.incarnation == context.incarnation;
-  };
   std::vector<wire::Stay> known = parts_.log.stays();
   for (const wire::Stay& stay : stays) {
     if (const auto found = find_stay(known, stay.id, stay.incarnation); found != known.end()) {
@@ -85,20 +106,37 @@ void Stays::ask_anew() {
 
 void Stays::begin() {
   const peers::Context& context = parts_.context;
-  record({{context.id, context.incarnation,
-           std::max<uint64_t>(own().number + 1, context.wall_clock), context.run.low}});
+  constexpr int kShift = wire::Stay::kLineShift;
+  constexpr uint64_t kLatestTime = uint64_t{1} << (kShift - 1);  // No clock may begin a line.
+  const wire::Stay last = own();
+  const uint64_t line = last.line() + (moved_ || last.is_hearsay() ? 1 : 0);
+  const uint64_t number = line << kShift | std::min<uint64_t>(context.wall_clock, kLatestTime);
+  record({{context.id, context.incarnation, std::max(last.number + 1, number),
+           std::max<uint64_t>(context.run.low, 1)}});
   must_begin_ = false;
-  confirmed_ = vouch_ == Proof::kVouched;
+  confirmed_ = vouched_ && !moved_;
   began_ = true;
   ask_anew();
 }
 
-bool Stays::learn(const std::vector<wire::Stay>& stays) {
+bool Stays::learn(std::vector<wire::Stay> stays) {
   const wire::Stay before = own();
+  const bool replaced = std::ranges::any_of(stays, [&](const wire::Stay& stay) {
+    return is_own(stay) && !trusted_ && stay > before &&
+           (moved_ || before.is_hearsay() || stay.line() > before.line());
+  });
+  for (wire::Stay& stay : stays) {
+    if (replaced && is_own(stay)) stay.run = 0;
+  }
   record(stays);
   if (own() == before) return false;
-  const bool relied_on_it = !trusted_ && (confirmed_ || vouch_ || !(began_ || must_begin_));
-  if (relied_on_it) vouch_.reset();
+  if (replaced) {
+    confirmed_ = vouched_ = false;
+    ask_anew();
+    return true;
+  }
+  const bool relied_on_it = !trusted_ && (confirmed_ || vouched_ || !(began_ || must_begin_));
+  if (relied_on_it) vouched_ = false;
   begin();
   return relied_on_it;
 }
@@ -128,11 +166,11 @@ bool Stays::on_answer(ReplicaId from, wire::StayAnswer answer) {
   note_shunning(answer);
   const bool overturned = learn(answer.stays);
   if (answer.asked_by == context.run && answer.voters.size() == context.size() &&
-      contains(context.others(), answer.id) && !must_begin_ &&
+      contains(context.others(), answer.id) && !must_begin_ && !left_behind() &&
       (!began_ || answer.synced == own())) {
     const std::pair who(answer.id, answer.incarnation);
     answers_[who] = std::move(answer);
-    moved() && began_ ? judge_move() : judge();
+    moved_&& began_ ? judge_move() : judge();
   }
   return overturned;
 }
@@ -145,10 +183,19 @@ void Stays::note_shunning(const wire::StayAnswer& answer) {
       "its peers look for it at another address. If it has been moved or replaced, stop it");
 }
 
+// The operator may have vouched for several copies that were left behind, and one must begin.
+bool Stays::counts(const wire::StayAnswer& answer) const {
+  return (vouched_ && !began_) ||
+         !is_left_behind(latest_stay(answer.stays, answer.id, answer.incarnation));
+}
+
 // A new disk counts too, since it is the one that the original would ask.
 void Stays::judge_move() {
   const peers::Context& context = parts_.context;
-  for (const auto& [who, answer] : answers_) heard_ |= only(answer.id);
+  heard_ = 0;
+  for (const auto& [who, answer] : answers_) {
+    if (counts(answer)) heard_ |= only(answer.id);
+  }
   confirmed_ |= heard_ == context.others();
 }
 
@@ -166,7 +213,7 @@ void Stays::judge() {
   const auto count_up_to = [&](Reach end, const std::vector<Incarnation>& voters) {
     ReplicaSet counted = 0;
     for (const auto& [who, answer] : answers_) {
-      if (answer.end() <= end && voters[answer.id] == answer.incarnation)
+      if (answer.end() <= end && voters[answer.id] == answer.incarnation && counts(answer))
         counted |= only(answer.id);
     }
     confirmed_ |= std::cmp_greater_equal(std::popcount(counted), needed);
@@ -177,7 +224,7 @@ void Stays::judge() {
     if (answer.end() > log.end()) count_up_to(answer.end(), answer.voters);
   }
   if (confirmed_ && newcomer) record({own()});
-  if (confirmed_ && vouch_ && !began_) begin();
+  if (confirmed_ && asks_first() && !began_) begin();
 }
 
 void Stays::ask(const peers::Sender& peer) {
@@ -187,7 +234,9 @@ void Stays::ask(const peers::Sender& peer) {
 void Stays::poll() {
   peers::Context& context = parts_.context;
   if (!in_force()) return;
-  if (must_begin_) begin();
+  if (must_begin_ && !left_behind()) begin();
+  // Its peers are asked as soon as they may hear of its stay.
+  if (const wire::Stay told = own_to_tell(); std::exchange(told_, told) != told) asked_.reset();
   const ReplicaSet unheard = context.others() & ~heard_;
   if (confirmed() && unheard == 0) return;
   if (asked_ && !context.due(*asked_ + context.settings.heartbeat)) return;

@@ -11,8 +11,11 @@ namespace tessera::consensus {
 // others record it. A start with a proof asks enough others to meet any such majority.
 //
 // One that was vouched for asks in the same way, since another copy may have run after the vouch.
-// It then begins a stay, and waits for nobody to record it. But if it was moved, and its original
-// may still start, it waits for every other place, so that none of them confirms the original.
+// It then begins a stay, and waits for nobody to record it.
+//
+// Files that were moved ask first too. They then begin a new line of stays, and wait until every
+// other place has recorded it. No start outbids a later line, and nobody counts a word from an
+// earlier one. So any number of copies that were left behind can do nothing but rejoin.
 //
 // journal/stale-proofs.md has the argument.
 class Stays {
@@ -27,31 +30,32 @@ class Stays {
   void ask(const peers::Sender& peer);
   void poll();
   // Something else has overturned its proof.
-  void on_exposed() {
-    must_begin_ = true;
-    confirmed_ = false;
-    vouch_.reset();
-  }
+  void on_exposed();
   // Its own log may be from before the switch to format 4, though the group's is not.
   void on_candidate(const wire::PeerHeader& from) {
     switched_ |= from.format >= wire::kStaysFormat;
   }
   // A start that caught up before that switch begins no stay after it.
-  void on_caught_up() {
-    must_begin_ = false;
-    vouch_.reset();
-  }
+  void on_caught_up() { must_begin_ = vouched_ = moved_ = false; }
 
   // The operator's word lasts until the replica has caught up, or has heard of a later stay.
-  [[nodiscard]] bool vouched() const { return vouch_.has_value(); }
-  [[nodiscard]] bool moved() const { return vouch_ == Proof::kMoved; }
+  [[nodiscard]] bool vouched() const { return vouched_; }
+  [[nodiscard]] bool moved() const { return moved_ && !left_behind(); }
+  // Whether another copy of these files has taken their place. Only a new vouch undoes that.
+  [[nodiscard]] bool left_behind() const { return !vouched_ && !trusted_ && own().is_hearsay(); }
+  // The same for the peer that gives this stay as its own.
+  [[nodiscard]] bool is_left_behind(const wire::Stay& stay) const;
+  // Its own stay, as far as its peers may hear of it.
+  [[nodiscard]] wire::Stay own_to_tell() const;
   // Whether most of its peers look for its place somewhere else.
   [[nodiscard]] bool astray() const {
     return 2 * std::popcount(shunning_) >= parts_.context.size();
   }
 
   // Whether enough others have answered for this replica to vote and acknowledge.
-  [[nodiscard]] bool confirmed() const { return confirmed_ || trusted_ || !in_force(); }
+  [[nodiscard]] bool confirmed() const {
+    return !left_behind() && (confirmed_ || trusted_ || !in_force());
+  }
   // Whether its stay is on its own disk too. Its next start would otherwise take it for another's.
   [[nodiscard]] bool settled() const;
   // The places whose answers count so far.
@@ -61,23 +65,28 @@ class Stays {
   [[nodiscard]] bool in_force() const {
     const peers::Context& context = parts_.context;
     // A start without a proof may be a move, and those are recorded from the pledge on.
-    const bool moving = (must_begin_ || began_ || vouch_) && context.pledged >= wire::kStaysFormat;
+    const bool moving =
+        (must_begin_ || began_ || asks_first()) && context.pledged >= wire::kStaysFormat;
     return (switched_ || moving || context.format >= wire::kStaysFormat) && context.size() > 1;
   }
+  [[nodiscard]] bool asks_first() const { return vouched_ || moved_; }
+  [[nodiscard]] bool is_own(const wire::Stay& stay) const;
   [[nodiscard]] wire::Stay own() const;
   [[nodiscard]] std::vector<wire::Stay> to_tell() const;
   [[nodiscard]] wire::StayAsk question(ReplicaSet pass_to) const;
-  [[nodiscard]] bool learn(const std::vector<wire::Stay>& stays);
+  [[nodiscard]] bool learn(std::vector<wire::Stay> stays);
   void record(const std::vector<wire::Stay>& stays);
   void ask_anew();
   void begin();
+  [[nodiscard]] bool counts(const wire::StayAnswer& answer) const;
   void judge();
   void judge_move();
   void note_shunning(const wire::StayAnswer& answer);
 
   Parts& parts_;
   bool trusted_;  // By a setting. It tells its peers, but waits for none.
-  std::optional<Proof> vouch_;
+  bool vouched_;
+  bool moved_;
   bool switched_ = false;
   bool must_begin_;
   bool began_ = false;  // In this run.
@@ -86,6 +95,7 @@ class Stays {
   ReplicaSet heard_ = 0;
   ReplicaSet shunning_ = 0;
   std::optional<Instant> asked_;
+  wire::Stay told_;
 };
 
 }  // namespace tessera::consensus

@@ -17,28 +17,41 @@ std::optional<T> bound_of(size_t count, std::vector<T> values) {
 
 }  // namespace
 
+// The best of these logs has every change of members that has been committed.
+auto Witnesses::best_log() const {
+  return std::ranges::max_element(witnesses_, {},
+                                  [](const auto& one) { return reach_of(one.second.latest); });
+}
+
 void Witnesses::hear(const wire::PeerHeader& from, wire::Testimony testimony, Reach own,
                      const Membership& members) {
   const Witness first{from.term, testimony.backed, testimony.voted_for};
   Witness& witness = witnesses_.try_emplace({from.from, from.incarnation}, first).first->second;
+  if (witness.latest.stay.line() != testimony.stay.line()) witness = first;  // Another copy.
   witness.latest = std::move(testimony);
   if (witness.latest.term_synced) note_settled(witness, from.term);
 
-  // The best of these logs has every change of members that has been committed.
-  const auto best_log = [this] {
-    return std::ranges::max_element(witnesses_, {},
-                                    [](const auto& one) { return reach_of(one.second.latest); });
-  };
-  auto best = best_log();
+  const auto best = best_log();
   // A learner whose disk is gone may have had the only copy of a change, which would then keep
   // the disk in its place from counting for good. To forget its word is as safe as to miss it.
   if (const auto [id, incarnation] = best->first;
       id == from.from && incarnation != from.incarnation &&
       !best->second.latest.members.votes(id, incarnation)) {
     witnesses_.erase(best);
-    best = best_log();
   }
-  judge(reach_of(best->second.latest) > own ? best->second.latest.members : members);
+  judge(own, members);
+}
+
+void Witnesses::dismiss(const std::function<bool(const wire::Stay&)>& left_behind, Reach own,
+                        const Membership& members) {
+  const auto dismissed = [&](const auto& one) { return left_behind(one.second.latest.stay); };
+  if (std::erase_if(witnesses_, dismissed) > 0) judge(own, members);
+}
+
+ReplicaSet Witnesses::answered() const {
+  ReplicaSet places = 0;
+  for (const auto& [who, witness] : witnesses_) places |= only(who.first);
+  return places;
 }
 
 // Of its logs in later terms the shortest will do, and a longer one may never be seen again.
@@ -50,7 +63,10 @@ void Witnesses::note_settled(Witness& witness, Term term) const {
   witness.settled = reach;
 }
 
-void Witnesses::judge(const Membership& members) {
+void Witnesses::judge(Reach own, const Membership& own_members) {
+  const auto best = best_log();
+  const bool better = best != witnesses_.end() && reach_of(best->second.latest) > own;
+  const Membership& members = better ? best->second.latest.members : own_members;
   std::map<ReplicaId, const Witness*> voters;
   heard_ = 0;
   for (const auto& [who, witness] : witnesses_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -27,10 +28,15 @@ class Witnesses {
   // The testimony must answer this run. `own` and `members` are those of this replica's log.
   void hear(const wire::PeerHeader& from, wire::Testimony testimony, Reach own,
             const Membership& members);
+  // Forgets the witnesses that gave such a stay as their own.
+  void dismiss(const std::function<bool(const wire::Stay&)>& left_behind, Reach own,
+               const Membership& members);
   // Empty until it has heard a majority of the others that vote.
   [[nodiscard]] const std::optional<Verdict>& verdict() const { return verdict_; }
   // The places whose voters it has heard.
   [[nodiscard]] ReplicaSet heard() const { return heard_; }
+  // The same, with those that have answered from a disk without a vote.
+  [[nodiscard]] ReplicaSet answered() const;
 
  private:
   // One incarnation of a peer.
@@ -46,7 +52,8 @@ class Witnesses {
   };
 
   void note_settled(Witness& witness, Term term) const;
-  void judge(const Membership& members);
+  [[nodiscard]] auto best_log() const;
+  void judge(Reach own, const Membership& own_members);
 
   ReplicaId self_;
   std::map<std::pair<ReplicaId, Incarnation>, Witness> witnesses_;

@@ -14,7 +14,9 @@ enum class Proof : uint8_t {
   kNone,
   kNewest,
   kVouched,  // The operator has said that it is to stand, whatever receipts the peers have.
-  kMoved,    // The same, of a copy whose original may still be able to start.
+  // These two are of files that came from another machine, where a copy may still be able to start.
+  kMoved,  // They were vouched for.
+  kMovedWithoutVouch,
 };
 
 // What a replica tells its host. Calls come on the replica's thread, and must not call back in.

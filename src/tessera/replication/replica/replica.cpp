@@ -175,7 +175,9 @@ bool Replica::Parts::handle(const From& from, wire::Append& append) {
   if (!from.bytes.empty()) in_parity = bodies::keys_of(append.entries);
   if (!node.on_append(from, std::move(append))) {
     silenced = true;
-    context.observer.must_rejoin("the disk holds less than this replica has acknowledged");
+    context.observer.must_rejoin(node.left_behind()
+                                     ? "another copy of its files has taken their place"
+                                     : "the disk holds less than this replica has acknowledged");
   }
   parities.add(in_parity, from.bytes);
   return true;
@@ -495,6 +497,7 @@ Report Replica::report() const {
           .last_term = parts.log.end().first,
           .moved = parts.node.moved(),
           .in_doubt = context.in_doubt && !parts.silenced,
+          .left_behind = parts.node.left_behind(),
           .hang = std::string(parts.status_sender.hangs().cause())};
 }
 

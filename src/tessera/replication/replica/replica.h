@@ -72,9 +72,10 @@ struct Report {
   uint64_t spilled_bytes = 0;
   std::optional<Readiness> readiness;  // By its own members. Release 0.3.0 reports none of these.
   Term last_term{};
-  bool moved = false;     // It was vouched for as a copy, and needs all that it awaits.
-  bool in_doubt = false;  // Its state differs from a peer's, and no more replicas back its own.
-  std::string hang;       // What has stopped working in it, if anything has.
+  bool moved = false;        // Its files came from another machine, so it needs all that it awaits.
+  bool in_doubt = false;     // Its state differs from a peer's, and no more replicas back its own.
+  bool left_behind = false;  // Another copy of its files has taken their place.
+  std::string hang;          // What has stopped working in it, if anything has.
 
   // Its log starts past its state.
   [[nodiscard]] bool hollow() const { return first > applied + 1; }

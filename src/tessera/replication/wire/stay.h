@@ -10,6 +10,8 @@ constexpr uint8_t kStaysFormat = 4;
 
 // One incarnation's time on one machine: from a start without a proof, through each start with one.
 struct Stay {
+  // The bits of a number above these are its line. Only a move begins a new line.
+  static constexpr int kLineShift = 44;
   // A list of so many fits the smallest datagram, and has room for three incarnations of a place.
   static constexpr size_t kMaxKept = 24;
 
@@ -18,6 +20,10 @@ struct Stay {
   uint64_t number = 0;  // Greater in a later stay. Zero in the one that the incarnation began with.
   uint64_t run = 0;     // Tells apart two that a rollback gave the same number.
   auto operator<=>(const Stay&) const = default;
+
+  [[nodiscard]] uint64_t line() const { return number >> kLineShift; }
+  // A copy that was left behind keeps the number of its successor's stay, without the run.
+  [[nodiscard]] bool is_hearsay() const { return number != 0 && run == 0; }
 };
 
 struct StayAsk {
