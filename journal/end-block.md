@@ -18,6 +18,6 @@ At a new segment, the old segment's block must go, or a copy without the new fil
 
 **Earlier releases.** They stop reading at the block, and overwrite it, so a replica can go back. They write none. For a directory that has not pledged format 5, a mark that ends exactly where the log does serves instead.
 
-**What it cannot show.** A whole copy from an earlier time has its own block. That is what the operator vouches for. A second copy over a first, broken off before it reached any newer frame, is such a copy.
+**What it cannot show.** A whole copy from an earlier time has its own block. That is what the operator vouches for. A second copy over a first, broken off before it reached any newer frame, is such a copy, [unless it brought `log-end` along](bugs/vouch-takes-a-broken-off-second-copy.md).
 
 `storage.Vouch.*` has the cuts, budgets and power cuts. The search for remains of later frames stays, since it can only add refusals.

@@ -309,6 +309,30 @@ TEST_F(Damage, AFileThatIsDeletedFailsTheNextCommit) {
   }
 }
 
+TEST_F(Damage, AFileThatIsReplacedOrCutFailsTheNextCommit) {
+  for (const std::string_view kind : {".sst", ".blob", ".vol"}) {
+    for (const bool in_place : {false, true}) {
+      copy_afresh();
+      const auto backend = open_rocks_backend(temp_ / "copy");
+      commit_round(backend, 3);
+      fs::path newest;
+      for (const fs::path& path : fs::directory_iterator(temp_ / "copy/1")) {
+        if (path.extension() == kind) newest = std::max(newest, path);
+      }
+      ASSERT_NO_THROW(backend->check_files());
+      if (!in_place) {
+        fs::copy_file(newest, temp_ / "other");
+        fs::rename(temp_ / "other", newest);
+        EXPECT_TRUE(backend->names_have_changed());
+      } else {
+        fs::resize_file(newest, fs::file_size(newest) - 1);
+      }
+      EXPECT_THROW(backend->check_files(), DiskError) << kind;
+      EXPECT_THROW(backend->commit({}, {}), Error) << kind;
+    }
+  }
+}
+
 TEST_F(Damage, AnInstallReadsAllOfALargeStateUnlessItsSourceHas) {
   const auto source = open_rocks_backend(temp_ / "good");
   const auto target = open_rocks_backend(temp_ / "target", kLarge);

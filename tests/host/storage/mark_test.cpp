@@ -4,6 +4,9 @@
 #include <algorithm>
 
 #include "host/storage/rig.h"
+#include "tessera/base/codec.h"
+#include "tessera/host/storage/files.h"
+#include "tessera/host/storage/vacate.h"
 
 namespace tessera::storage {
 namespace {
@@ -400,6 +403,83 @@ TEST(Vouch, NoticesThatTheNewestFileIsGoneWhereverThePowerWasCutAsItBegan) {
   EXPECT_GT(found, 10);
 }
 
+// No start comes between the power cut and the copy, to finish what the writer has left.
+TEST(Vouch, NoticesThatTheNewestFileIsGoneAfterAPowerCutOnceItWasReported) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    Used rig(seed);
+    rig.start();
+    rig.commit(4, 6);
+    rig.power_cut();
+    rig.disk.remove("/marks");
+    rig.disk.remove("/data/segments/0001.seg");
+    EXPECT_TRUE(mentions(rig.refusal(), "--accept-loss")) << seed;
+  }
+}
+
+TEST(Marks, AKillInTheFirstWriteOfAStartKeepsTheProof) {
+  Used rig;
+  for (uint64_t index = 4; index < 8; ++index) {
+    rig.start();
+    EXPECT_EQ(rig.proof, Proof::kNewest);
+    append(*rig.log, entry(index));
+    rig.log->write();
+  }
+}
+
+TEST(Marks, APowerCutInTheFirstWriteOfAStartIsNoMove) {
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    Rig rig(seed, 512);  // So the mark carries the frame, in a block that can tear.
+    rig.start();
+    rig.commit(1, 1);
+    for (uint64_t index = 2; index < 5; ++index) {
+      rig.start();
+      survives(rig, rig.random() % 5, [&] { rig.commit(index, index); });
+    }
+    ASSERT_EQ(rig.start(), "");
+    ASSERT_EQ(rig.proof, Proof::kNewest) << seed;
+  }
+}
+
+TEST(Marks, ATrimPastTheMarkIsNoMove) {
+  Used rig;
+  rig.start();
+  rig.commit(4, 4);
+  for (uint64_t index = 5; index < 18; ++index) {
+    rig.log->trim(Index{index - 1});
+    append(*rig.log, entry(index));
+    rig.log->write();
+    rig.log->sync();
+  }
+  ASSERT_EQ(rig.start(), "");
+  ASSERT_EQ(std::ranges::count(rig.recovered, entry(4)), 0);
+  EXPECT_EQ(rig.proof, Proof::kNewest);
+}
+
+TEST(Marks, FilesThatRanUnderAnotherHaveMovedUntilTheyHaveCaughtUp) {
+  for (uint64_t cut = 0, ended = 0; ended == 0; ++cut) {
+    Used rig(cut);
+    DirectoryOptions elsewhere = rig.options();
+    elsewhere.marks_folder = "/second-host";
+    elsewhere.memory = std::make_shared<FakeMemory>();
+    vouch(rig.disk, elsewhere);
+    {
+      DataDirectory there(rig.disk, elsewhere);
+      SteppedLog log(there.open_log([](auto...) { return true; }).parts);
+      append(log, entry(4));
+      log.write();
+      log.sync();
+    }
+    ended = survives(rig, cut, [&] { rig.start(); }) ? 1 : 0;
+    rig.start();
+    ASSERT_EQ(rig.proof, Proof::kMovedWithoutVouch) << cut;
+    rig.directory->set_proof(Proof::kNewest);
+    rig.start();
+    rig.memory->contents.clear();
+    rig.start();
+    EXPECT_EQ(rig.proof, Proof::kNone);
+  }
+}
+
 TEST(Vouch, TakesALogOfAnEarlierReleaseOnlyWithAMarkThatEndsWithIt) {
   Used rig;
   write_identity(rig.disk, "/data", {kOwner, Incarnation::kFounder, Stage::kLive, 4});
@@ -411,6 +491,31 @@ TEST(Vouch, TakesALogOfAnEarlierReleaseOnlyWithAMarkThatEndsWithIt) {
   rig.disk.restore("/marks", marks);
   vouch(rig.disk, rig.options());
   rig.expect_whole();
+}
+
+TEST(Vouch, TakesALogOfAnEarlierReleaseThatWasCopiedAfterVacate) {
+  for (const size_t frames : {3, 2}) {
+    Used rig;
+    write_identity(rig.disk, "/data", {kOwner, Incarnation::kFounder, Stage::kLive, 4});
+    rig.edit("/data/segments/0000.seg", [frames](Bytes& bytes) {
+      std::ranges::fill(std::span(bytes).subspan(frames * 192), 0xee);
+    });
+    vacate(rig.disk, rig.options());
+    rig.disk.remove("/marks");
+    EXPECT_EQ(rig.refusal().empty(), frames == 3) << "its mark is at the third";
+    if (frames == 3) rig.expect_whole();
+  }
+}
+
+// Release 0.2.0 sets its files aside if anything follows these fields.
+TEST(Vouch, LeavesTheIdentityOfAnEarlierReleaseAsItWas) {
+  Used rig;
+  replace_file(rig.disk, "/data/identity", Magic::kIdentity,
+               encode(kOwner, Incarnation::kFounder, Stage::kLive), kOldestFormat);
+  const auto before = rig.disk.copy("/data").at("identity");
+  vouch(rig.disk, rig.options());
+  rig.expect_whole();
+  EXPECT_EQ(rig.disk.copy("/data").at("identity"), before);
 }
 
 TEST(Vouch, RemembersThatTheGroupShowedFilesToBeShort) {

@@ -1,4 +1,4 @@
-"""Mistakes that `vouch` or a start should refuse, in the cases where its guard cannot see them."""
+"""Mistakes that `vouch` or a start should refuse, though they are hard to see."""
 
 import shutil
 import subprocess
@@ -7,11 +7,10 @@ from pathlib import Path
 import scenario
 from data_files import replace_folder, sell, selling, vouch
 from rig import PROGRAM, Web, port_of
-from scenario import PATIENCE_S, eventually, known_issue, promise, within
+from scenario import PATIENCE_S, eventually, promise, within
 from wrong_directory_test import file_with_size
 
 
-@known_issue
 def test_vouch_refuses_a_second_copy_that_broke_off_before_the_log():
     cluster = selling()
     data = cluster.data(0, 0)
@@ -25,10 +24,13 @@ def test_vouch_refuses_a_second_copy_that_broke_off_before_the_log():
         shutil.copy(file, "copy")
     replace_folder(data, "copy")
     shutil.rmtree(cluster.marks(0, 0))
-    promise(vouch(cluster, 0).returncode != 0, "vouch took a copy that lacks a sale")
+    refused = vouch(cluster, 0)
+    promise(refused.returncode != 0, "vouch took a copy that lacks a sale")
+    assert "log-end is from write" in refused.stderr, refused
+    assert vouch(cluster, 0, "--accept-loss").returncode == 0
+    assert vouch(cluster, 0).returncode == 0
 
 
-@known_issue
 def test_vouch_refuses_a_memory_that_ends_with_its_containers_shell():
     cluster = selling()
     cluster.stop()
@@ -39,9 +41,21 @@ def test_vouch_refuses_a_memory_that_ends_with_its_containers_shell():
                            "-r", "0", "--yes"],
                           capture_output=True, text=True, check=True, timeout=PATIENCE_S)
     promise(not done.stdout.endswith("exit 0\n"), "it reported a vouch that is already gone")
+    assert "ends with this container" in done.stderr, done
 
 
-@known_issue
+def test_vouch_refuses_a_memory_that_ends_with_its_containers_init():
+    cluster = selling()
+    cluster.stop()
+    Path("entrypoint").write_text(f"{PROGRAM} vouch -c {cluster.file} -g 0 -r 0 --yes; exit $?")
+    # `timeout` stands in for the init, which starts one command and ends with it.
+    done = subprocess.run(["unshare", "--mount", "--pid", "--fork", "--mount-proc", "sh", "-c",
+                           "mount -t tmpfs shm /dev/shm && exec timeout 60 sh entrypoint"],
+                          capture_output=True, text=True, timeout=PATIENCE_S)
+    promise(done.returncode != 0, "it reported a vouch that is already gone")
+    assert "ends with this container" in done.stderr, done
+
+
 def test_an_empty_directory_learns_of_a_wrong_group_size_from_peers_that_start_later():
     cluster = selling()
     cluster.stop()
@@ -50,7 +64,8 @@ def test_an_empty_directory_learns_of_a_wrong_group_size_from_peers_that_start_l
     eventually(lambda: process.poll() or Web(port_of(0, 0) + 2)("GET", "/readyz")[0], "its start")
     cluster.start_all(wait=False)
     sell(cluster, 1)
-    promise(within(2, lambda: "founded with 3" in cluster.log(0, 0)), "it names no wrong size")
+    promise(within(PATIENCE_S, process.poll) == 1, "it goes on with the wrong size")
+    assert "founded with 3" in cluster.log(0, 0)
 
 
 scenario.main()

@@ -170,7 +170,7 @@ def test_a_replaced_machine_that_holds_a_lost_sale_stops_the_group():
             "the group sells on")
 
 
-def start_with_vmclock(cluster, generation):
+def start_with_vmclock(cluster, generation, *flags):
     """Replica 0 gets a /dev of its own. Without a generation, its device cannot be mapped."""
     shutil.rmtree("dev", ignore_errors=True)
     os.makedirs("dev/shm")
@@ -179,8 +179,7 @@ def start_with_vmclock(cluster, generation):
     else:
         Path("dev/vmclock0").write_bytes(struct.pack("<4s20xQ72xQ", b"VCLK", 1 << 8, generation))
     script = 'mount --bind /dev/shm dev/shm && mount --rbind dev /dev && exec "$@"'
-    cluster.start(0, 0, prefix=("unshare", "--mount", "sh", "-c", script, "sh"))
-    cluster.start_all()
+    return cluster.start(0, 0, *flags, prefix=("unshare", "--mount", "sh", "-c", script, "sh"))
 
 
 def test_a_machine_has_one_proof_whatever_its_generation():
@@ -191,16 +190,22 @@ def test_a_machine_has_one_proof_whatever_its_generation():
     for generation in 1, 2:
         cluster.stop((0, 0), how=signal.SIGTERM)
         start_with_vmclock(cluster, generation)
+        cluster.start_all()
         promise(len(proofs()) == 1, "a proof of an earlier disk is left")
     cluster.stop()
     cluster("vacate", "--group", 0, "--replica", 0)
     promise(not proofs(), "vacate leaves a proof")
 
 
-def test_a_vmclock_that_cannot_be_read_is_reported():
+def test_a_vmclock_that_cannot_be_read_is_refused():
     cluster = Cluster.init(log_bytes=16 << 20)
-    start_with_vmclock(cluster, None)
-    promise("cannot read /dev/vmclock0" in cluster.log(0, 0), "it says nothing")
+    process = start_with_vmclock(cluster, None).may_exit()
+    within(PATIENCE_S, lambda: process.poll() is not None or "listening" in cluster.log(0, 0))
+    promise(process.poll() == 1, "it runs")
+    assert "cannot read /dev/vmclock0" in cluster.log(0, 0)
+    cluster.stop((0, 0))
+    start_with_vmclock(cluster, None, "--without-vmclock")
+    cluster.start_all()
 
 
 scenario.main()

@@ -4,7 +4,10 @@ import shutil
 
 import scenario
 from machines import bring_up, hold, sell, selling, start, stop
-from scenario import PATIENCE_S, eventually, known_issue, promise, within
+from rig import tessera
+from scenario import PATIENCE_S, eventually, promise, within
+
+LEFT_BEHIND = "its files were left behind"
 
 
 def promise_a_wait_for_all(cluster, moved, running, absent):
@@ -65,6 +68,29 @@ def test_a_start_before_the_vouch_does_not_hide_a_move_back():
     promise_a_wait_for_all(cluster, c, (d, e), (a, b))
 
 
+def test_the_sale_that_a_wrong_vouch_lost_can_be_listed():
+    cluster, machines = selling(3)
+    a, b, keeper = machines
+    stop(*machines)
+    earlier = [machine.copy(site=1) for machine in (a, b)]
+    bring_up(*machines)
+    held = cluster.json("hold", "gala", "--buyer", 1, "--best", 1, "--timeout", "60s")
+    cluster("buy", "gala", held["hold"], "--reference", "web-4711", "--timeout", "60s")
+    sell(cluster, 9)
+    eventually(lambda: keeper.metric("applied_index") == max(
+        machine.metric("commit_index") for machine in machines), "the keeper's applying it")
+    stop(*machines)
+    shutil.rmtree(keeper.marks)
+    for machine in earlier:
+        machine("vouch", "--yes", "--vacated")
+    bring_up(*earlier)
+    keeper.start()
+    eventually(lambda: "set-aside" in cluster("status", check=False).stdout, "the warning")
+    keeper.stop()
+    aside, = keeper.data.glob("set-aside/*")
+    promise("web-4711" in tessera("dump-log", aside, check=False).stdout, "it cannot be listed")
+
+
 def test_a_vacated_host_does_not_start_on_an_empty_directory():
     _, (_, _, c) = selling(3)
     c.stop()
@@ -81,7 +107,16 @@ def test_a_vacated_host_does_not_start_on_an_empty_directory():
     bring_up(c)
 
 
-@known_issue
+def promise_that_they_stay_behind(cluster, old, unaware):
+    """The seat was sold without `unaware`, which would be a majority with the old copies."""
+    said = [machine.log().count(LEFT_BEHIND) for machine in old]
+    start(*unaware, *old)
+    eventually(lambda: any(machine.is_ready() for machine in old) or all(
+        machine.log().count(LEFT_BEHIND) > count for machine, count in zip(old, said)), "the wait")
+    promise(hold(cluster, timeout="1s").returncode != 0, "the seat was held again")
+    stop(*unaware, *old)
+
+
 def test_two_copies_that_were_left_behind_do_not_witness_for_each_other():
     cluster, (a, b, c, d, e) = selling()
     stop(a, b, c, d, e)
@@ -92,21 +127,36 @@ def test_two_copies_that_were_left_behind_do_not_witness_for_each_other():
     stop(a, b)
     sell(cluster)
     stop(*new, e)
-    start(a, b, c, d)
-    promise(hold(cluster, timeout="8s").returncode != 0, "the seat was held again")
+    promise_that_they_stay_behind(cluster, (c, d), (a, b))
+    for machine in c, d:
+        machine.reboot()
+    promise_that_they_stay_behind(cluster, (c, d), (a, b))
+    bring_up(a, b, c, d, e)
+    promise("conflict" in hold(cluster).stdout, "the sale was lost")
+    assert "new incarnation" in c.log()
 
 
-@known_issue
+def test_a_copy_that_reboots_and_gets_no_second_vouch_waits_for_all():
+    cluster, (a, b, c, d, e) = selling()
+    stop(a, b, c, d, e)
+    moved = c.copy(site=1)
+    moved("vouch", "--yes")
+    moved.reboot()
+    start(moved, b, d, e)
+    eventually(lambda: "--vacated" in moved.log() or moved.is_ready(), "its wait")
+    promise(not moved.is_ready(), "it votes, though one replica knows nothing of the move")
+    bring_up(a)
+    eventually(moved.is_ready, "its readiness")
+
+
 def test_a_copy_back_on_an_earlier_host_does_not_take_its_old_proof():
     cluster, (a, b, c, d, e) = selling()
     second = move_away_and_copy_back(c, (a, b, d, e))
-    start(c, d, e)
-    if not within(8, c.is_ready):
-        return
+    promise_a_wait_for_all(cluster, c, (d, e), (a, b))
+    stop(a, b)
     sell(cluster)
     stop(c, d, e)
-    start(a, b, second)
-    promise(hold(cluster, timeout="8s").returncode != 0, "the seat was held again")
+    promise_that_they_stay_behind(cluster, (second,), (a, b))
 
 
 scenario.main()

@@ -1,26 +1,9 @@
 """Bugs that are still open. docs/known-issues.md describes each."""
 
-import time
-
 import scenario
-from data_files import SMALL_LOG, selling
+from data_files import SMALL_LOG
 from rig import Cluster, addresses, settings, tessera
-from scenario import promise, system, within
-
-
-@scenario.known_issue
-def test_a_replaced_older_segment_stops_its_replica():
-    cluster = selling(replicas=1)
-    web = cluster.gateway()
-    segment = cluster.data(0, 0) / "segments/0000.seg"
-    system("cp", "-a", segment, "earlier.seg")
-    for _ in range(100):  # Past the end of that segment, and well short of a trim.
-        web("POST", f"/v1/events/gala/holds/hold_{0:016}/purchase", {"payload": "x" * 16_000})
-    replica = cluster.processes[0, 0].may_exit()
-    system("mv", "earlier.seg", segment)
-    time.sleep(3)
-    cluster("hold", "gala", "--buyer", 1, "--best", 1, check=False)
-    promise(replica.poll() == 1, "it goes on confirming")
+from scenario import promise, within
 
 
 @scenario.known_issue

@@ -10,8 +10,6 @@ from data_files import flip, has_order, sell, selling, vouch
 from rig import tessera
 from scenario import BIN, PATIENCE_S, eventually, promise, system, within
 
-LONGEST_REST_S = 2  # Between two looks at all the files.
-
 
 def test_a_fresh_copy_is_synced_before_it_counts():
     cluster = selling(replicas=1)
@@ -39,7 +37,6 @@ def expect_a_stop_without(cluster, files):
     assert files
     for file in files:
         file.unlink()
-    time.sleep(LONGEST_REST_S)
     held = cluster("hold", "gala", "--buyer", 1, "--best", 1, "--timeout", "2s", check=False)
     promise(held.returncode != 0, "it confirmed a hold")
     assert cluster.processes[0, 0].wait(PATIENCE_S) == 1

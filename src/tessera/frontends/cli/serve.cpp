@@ -23,6 +23,7 @@ struct ServeFlags {
   std::string marks;
   std::string listen;
   std::string http = "127.0.0.1";
+  bool without_vmclock = false;
   bool allow_faults = false;
   bool hold_unsynced_writes = false;
   uint32_t sync_delay_ms = 0;
@@ -56,6 +57,7 @@ server::Options options_from(const ServeFlags& flags) {
       .cluster_file = fs::absolute(flags.cluster.file),
       .keys = config::load_keys(flags.cluster.key_folder(), config::Holder::kReplica),
       .original_vacated = flags.vacated,
+      .without_vmclock = flags.without_vmclock,
       .allow_faults = flags.allow_faults,
       .hold_unsynced_writes = flags.hold_unsynced_writes,
       .sync_delay = flags.sync_delay_ms * 1ms};
@@ -134,6 +136,8 @@ void add_serve(CLI::App& app, const admin::Build& build) {
   command.add_option(
       "--http", flags->http,
       "HOST[:PORT] for metrics and health, or off (default: 127.0.0.1, its port + 2)");
+  command.add_flag("--without-vmclock", flags->without_vmclock,
+                   "Run even if /dev/vmclock0 is there but cannot be read");
   command.add_flag("--allow-faults", flags->allow_faults, "For tests: accept injected faults");
   command.add_flag("--hold-unsynced-writes", flags->hold_unsynced_writes,
                    "For tests: make a kill lose what a power cut could");

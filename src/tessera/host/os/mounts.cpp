@@ -2,11 +2,13 @@
 
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 #include <set>
 #include <string>
+#include <vector>
 
 namespace tessera::os {
 namespace {
@@ -25,6 +27,43 @@ std::set<std::string> mounted_folders(const fs::path& process, dev_t device) {
   return folders;
 }
 
+std::vector<std::string> command_of(const fs::path& process) {
+  std::vector<std::string> words;
+  std::ifstream line(process / "cmdline");
+  for (std::string word; getline(line, word, '\0');) words.push_back(word);
+  return words;
+}
+
+fs::path parent_of(const fs::path& process) {
+  std::ifstream status(process / "status");
+  std::string word;
+  while (status >> word && word != "PPid:") getline(status, word);
+  return status >> word ? "/proc" / fs::path(word) : fs::path();
+}
+
+bool is_shell(const fs::path& program) {
+  setusershell();
+  bool found = false;
+  while (const char* shell = getusershell())
+    found |= fs::path(shell).filename() == program.filename();
+  endusershell();
+  return found;
+}
+
+// This process, and the line of its parents as far as each is a shell, or has its child's command
+// at the end of its own, as `docker-init` and `sudo` have.
+std::set<fs::path> with_its_wrappers(fs::path process) {
+  std::set<fs::path> line;
+  for (;;) {
+    line.insert(process);
+    const std::vector<std::string> child = command_of(process);
+    process = parent_of(process);
+    const std::vector<std::string> parent = command_of(process);
+    if (child.empty() || parent.empty()) return line;
+    if (!is_shell(parent.front()) && parent.back() != child.back()) return line;
+  }
+}
+
 }  // namespace
 
 bool ends_with_this_process(const fs::path& path) {
@@ -32,10 +71,10 @@ bool ends_with_this_process(const fs::path& path) {
   // If the first process is hidden, so are others.
   if (stat(path.c_str(), &status) != 0 || !std::ifstream("/proc/1/mountinfo")) return false;
   if (mounted_folders("/proc/self", status.st_dev) != std::set<std::string>{"/"}) return false;
-  const fs::path self = fs::read_symlink("/proc/self");
+  const std::set<fs::path> own = with_its_wrappers("/proc" / fs::read_symlink("/proc/self"));
   return std::ranges::none_of(fs::directory_iterator("/proc"), [&](const fs::path& process) {
     const std::string name = process.filename();
-    return std::isdigit(name[0]) != 0 && name != self &&
+    return std::isdigit(name[0]) != 0 && !own.contains(process) &&
            !mounted_folders(process, status.st_dev).empty();
   });
 }

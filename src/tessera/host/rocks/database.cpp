@@ -4,6 +4,7 @@
 #include <rocksdb/listener.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "tessera/base/codec.h"
 #include "tessera/base/prefetch.h"
@@ -44,6 +45,30 @@ class FailureListener final : public rocksdb::EventListener {
   }
 
  private:
+  FirstFailure& failure_;
+};
+
+class StampListener final : public rocksdb::EventListener {
+ public:
+  StampListener(os::FileStamps& stamps, FirstFailure& failure)
+      : stamps_(stamps), failure_(failure) {}
+
+  void OnTableFileCreated(const rocksdb::TableFileCreationInfo& info) override { note(info); }
+  void OnBlobFileCreated(const rocksdb::BlobFileCreationInfo& info) override { note(info); }
+  void OnTableFileDeleted(const rocksdb::TableFileDeletionInfo& info) override { forget(info); }
+  void OnBlobFileDeleted(const rocksdb::BlobFileDeletionInfo& info) override { forget(info); }
+
+ private:
+  static std::string name_in(const auto& info) {
+    return std::filesystem::path(info.file_path).filename();
+  }
+  void note(const auto& info) {
+    if (!info.status.ok()) return;
+    failure_.guard([&] { reporting_disk_errors([&] { stamps_.note(name_in(info)); }); });
+  }
+  void forget(const auto& info) { stamps_.forget(name_in(info)); }
+
+  os::FileStamps& stamps_;
   FirstFailure& failure_;
 };
 
@@ -94,7 +119,8 @@ void free_room(const std::filesystem::path& directory, const rocksdb::Options& o
   const std::unique_ptr<rocksdb::DB> db(opened);
   read_header(*db);
   FirstFailure unused;
-  Volumes(*db, unused, false).remove_leftovers();
+  os::FileStamps stamps(directory);
+  Volumes(*db, unused, stamps, false).remove_leftovers();
   std::vector<std::string> live;
   uint64_t manifest_size = 0;
   throw_if_failed(db->GetLiveFiles(live, &manifest_size, /*flush_memtable=*/false));
@@ -185,9 +211,11 @@ Database::Database(std::filesystem::path directory, std::shared_ptr<const Tuning
   if (std::filesystem::space(directory_).available < kRoomToOpen) {
     free_room(directory_, tuning_->options());
   }
-  db_ = open(directory_, tuning_->options(), *failure_);
+  rocksdb::Options options = tuning_->options();
+  options.listeners.push_back(std::make_shared<StampListener>(stamps_, *failure_));
+  db_ = open(directory_, std::move(options), *failure_);
   read_header(*db_);  // First, since what a later format has written would look like damage.
-  volumes_.emplace(*db_, *failure_, tuning_->choices().hold_unsynced_writes);
+  volumes_.emplace(*db_, *failure_, stamps_, tuning_->choices().hold_unsynced_writes);
   reclaimer_.emplace(*db_, *failure_);
 }
 
@@ -204,21 +232,30 @@ void Database::require_at(const std::filesystem::path& directory) {
   throw Damaged("the checkpoint is damaged: " + directory.string() + " has no CURRENT file");
 }
 
-// RocksDB goes on appending to a manifest that was replaced, so the one in its place falls short.
-std::vector<std::string> Database::missing_files() const {
+std::vector<std::string> Database::needed_files(uint64_t& manifest_size) const {
   std::vector<std::string> needed;
-  uint64_t manifest_size = 0;
   throw_if_failed(db_->GetLiveFiles(needed, &manifest_size, /*flush_memtable=*/false));
   for (std::string& name : needed) name.erase(0, 1);  // A slash.
   std::erase_if(needed, [](const std::string& name) {
     return name != "CURRENT" && !is_manifest(name) && !is_data_file(name);
   });
   for (const uint64_t volume : volumes_->durable()) needed.push_back(volume_path({}, volume));
+  return needed;
+}
+
+// RocksDB goes on appending to a manifest that was replaced, so the one in its place falls short.
+// An earlier CURRENT names a manifest that is gone.
+std::vector<std::string> Database::missing_files() const {
+  uint64_t manifest_size = 0;
+  std::vector<std::string> needed = needed_files(manifest_size);
   std::erase_if(needed, [&](const std::string& name) {
-    std::error_code error;
-    const uint64_t size = std::filesystem::file_size(directory_ / name, error);
-    return error != std::errc::no_such_file_or_directory &&
-           (!is_manifest(name) || size >= manifest_size);
+    if (is_data_file(name)) return stamps_.holds(name);
+    const std::optional<os::FileStamp> stamp = os::stamp_of(directory_ / name);
+    if (!stamp || is_manifest(name)) return stamp && stamp->size >= manifest_size;
+    std::ifstream current(directory_ / name);
+    std::string manifest;
+    // Running out of descriptors is no reason to stop.
+    return !current || (current >> manifest && os::stamp_of(directory_ / manifest));
   });
   return needed;
 }
@@ -268,6 +305,10 @@ void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
 void Database::resume() {
   if (read_header(*db_).holds_shredded) reclaimer_->note_shredded();
   volumes_->remove_leftovers();
+  uint64_t manifest_size = 0;
+  for (const std::string& name : needed_files(manifest_size)) {
+    if (is_data_file(name)) stamps_.note(name);
+  }
   volumes_->resume();
 }
 

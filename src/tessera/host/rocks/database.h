@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "tessera/host/os/file_stamps.h"
 #include "tessera/host/rocks/frozen_files.h"
 #include "tessera/host/rocks/reclaimer.h"
 #include "tessera/host/rocks/tuning.h"
@@ -30,7 +31,9 @@ class Database : public std::enable_shared_from_this<Database> {
 
   [[nodiscard]] std::shared_ptr<const FirstFailure> failure() const { return failure_; }
 
-  void check_files() const;  // As in Backend. Any thread may call it.
+  // These two are as in Backend. Any thread may call them.
+  void check_files() const;
+  [[nodiscard]] bool names_have_changed() const { return folder_watch_.has_changed(); }
 
   // These five must not overlap one another.
   void commit(std::span<const Batch* const> batches, ByteView meta);
@@ -40,11 +43,14 @@ class Database : public std::enable_shared_from_this<Database> {
   [[nodiscard]] std::unique_ptr<const FrozenFiles> freeze();
 
  private:
+  [[nodiscard]] std::vector<std::string> needed_files(uint64_t& manifest_size) const;
   [[nodiscard]] std::vector<std::string> missing_files() const;
 
   std::filesystem::path directory_;
   std::shared_ptr<const Tuning> tuning_;
   std::shared_ptr<FirstFailure> failure_ = std::make_shared<FirstFailure>();
+  os::FileStamps stamps_{directory_};  // Of the tables, blob files and volumes.
+  mutable os::FolderWatch folder_watch_{directory_};
   std::unique_ptr<rocksdb::DB> db_;
   rocksdb::WriteBatch writes_;  // Kept for its memory.
   std::optional<Volumes> volumes_;

@@ -21,8 +21,11 @@ struct Janitor::Era {
   std::shared_ptr<Era> next;
 };
 
-Janitor::Janitor(std::filesystem::path directory, FirstFailure& failure)
-    : directory_(std::move(directory)), failure_(failure), era_(std::make_shared<Era>(*this)) {}
+Janitor::Janitor(std::filesystem::path directory, FirstFailure& failure, os::FileStamps& stamps)
+    : directory_(std::move(directory)),
+      failure_(failure),
+      stamps_(stamps),
+      era_(std::make_shared<Era>(*this)) {}
 
 Janitor::~Janitor() {
   era_ = nullptr;
@@ -92,7 +95,9 @@ void Janitor::wipe(uint64_t volume, const std::vector<Place>& places) const {
     writer.append(piece);
   }
   writer.sync();
+  stamps_.release(path.filename());
   std::filesystem::rename(draft, path);
+  stamps_.note(path.filename());
   sync_path(directory_);
 }
 
@@ -115,7 +120,10 @@ void Janitor::run() {
     if (!due_.deletions.empty()) {
       const uint64_t volume = due_.deletions.back();
       due_.deletions.pop_back();
-      unlocked([&] { std::filesystem::remove(volume_path(directory_, volume)); });
+      unlocked([&] {
+        std::filesystem::remove(volume_path(directory_, volume));
+        stamps_.forget(volume_path({}, volume));
+      });
     } else if (wiping_order_.empty()) {
       changed_.wait(lock);
     } else if (!hurried_ && os::now() < next_wipe) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "tessera/base/time.h"
+#include "tessera/host/os/file_stamps.h"
 #include "tessera/host/rocks/first_failure.h"
 
 namespace tessera::state {
@@ -30,7 +31,7 @@ class Janitor {
   using Pin = std::shared_ptr<const void>;
 
   // It does no more once a chore has failed.
-  Janitor(std::filesystem::path directory, FirstFailure& failure);
+  Janitor(std::filesystem::path directory, FirstFailure& failure, os::FileStamps& stamps);
   // Leaves the chores to the next start, which finds them by itself. No pin may be left.
   ~Janitor();
 
@@ -52,6 +53,7 @@ class Janitor {
 
   std::filesystem::path directory_;
   FirstFailure& failure_;
+  os::FileStamps& stamps_;
   std::shared_ptr<Era> era_;
   std::atomic<bool> has_wiped_ = false;
 

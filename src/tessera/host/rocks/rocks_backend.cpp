@@ -88,10 +88,16 @@ class RocksBackend final : public Backend {
   }
 
   void check_files() const override {
-    std::unique_lock lock(published_mutex_);
-    const std::shared_ptr<const Database> database = published_;
-    lock.unlock();
-    reporting_disk_errors([&] { database->check_files(); });
+    reporting_disk_errors([&] { published()->check_files(); });
+  }
+
+  [[nodiscard]] bool names_have_changed() const override {
+    return published()->names_have_changed();
+  }
+
+  [[nodiscard]] std::shared_ptr<const Database> published() const {
+    const std::lock_guard lock(published_mutex_);
+    return published_;
   }
 
   [[nodiscard]] std::optional<Bytes> meta() const override {

@@ -85,11 +85,13 @@ class VolumeCheck {
 
 }  // namespace
 
-Volumes::Volumes(rocksdb::DB& db, FirstFailure& failure, bool hold_unsynced_writes)
+Volumes::Volumes(rocksdb::DB& db, FirstFailure& failure, os::FileStamps& stamps,
+                 bool hold_unsynced_writes)
     : db_(db),
       directory_(db.GetName()),
+      stamps_(stamps),
       writer_(hold_unsynced_writes),
-      janitor_(directory_, failure) {
+      janitor_(directory_, failure, stamps) {
   scan_all_runs(db_, [&](uint64_t event, const Run& run) {
     Owned& owned = events_[event];
     owned.highest = run.last();
@@ -207,6 +209,7 @@ uint64_t Volumes::open_volume(uint64_t event) {
     volumes_[newest_] = {.event = event, .sealed = false};
   }
   Volume& volume = volumes_.at(owned.back());
+  stamps_.let_grow(appended_.emplace_back(volume_path({}, owned.back())));
   writer_.begin(volume_path(directory_, owned.back()), volume.size);
   return owned.back();
 }
@@ -252,6 +255,7 @@ std::vector<const Batch::Write*> Volumes::write(std::span<const Writes> events,
     }
   }
   writer_.sync();
+  for (const std::string& name : std::exchange(appended_, {})) stamps_.note(name);
   if (newest_ != newest_before) sync_path(directory_);
   return rest;
 }

@@ -23,7 +23,8 @@ class Volumes {
   // All that a commit does to one event's bulk table, in order.
   using Writes = std::vector<const Batch::Write*>;
 
-  Volumes(rocksdb::DB& db, FirstFailure& failure, bool hold_unsynced_writes);
+  Volumes(rocksdb::DB& db, FirstFailure& failure, os::FileStamps& stamps,
+          bool hold_unsynced_writes);
 
   // By number, from 1.
   [[nodiscard]] const std::map<uint64_t, Volume>& list() const { return volumes_; }
@@ -67,6 +68,8 @@ class Volumes {
 
   rocksdb::DB& db_;
   std::filesystem::path directory_;
+  os::FileStamps& stamps_;
+  std::vector<std::string> appended_;  // In the commit under way.
   std::map<uint64_t, Volume> volumes_;
   std::map<uint64_t, Owned> events_;
   uint64_t newest_ = 0;

@@ -22,6 +22,7 @@ class BlankBackend final : public state::Backend {
   [[nodiscard]] bool found_damage() const override { return shown().found_damage(); }
   void report_failure() const override { shown().report_failure(); }
   void check_files() const override { shown().check_files(); }
+  [[nodiscard]] bool names_have_changed() const override { return shown().names_have_changed(); }
   bool purge() override { return shown().purge(); }
   void commit(std::span<const state::Batch* const> batches, ByteView meta) override {
     TESSERA_CHECK(shown_ == files_.get());

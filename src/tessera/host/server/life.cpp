@@ -40,6 +40,9 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
                std::move(recovered.recovery), os::since_boot()),
       operator_handler_(host, link_, machine_, replica_, set_aside_) {
   link_.set_peers(replica_.report().addresses);
+  if (recovered.checkpoint == Index{} && host.directory.incarnation() != Incarnation::kFounder) {
+    size_check_.emplace(host.options, mailbox_);
+  }
   if (const std::optional<std::string>& reason = host.directory.divergence()) {
     replica_.stay_stopped(*reason);
     log_divergence(*reason);
@@ -65,7 +68,7 @@ storage::ThreadedLog::Callbacks Life::log_callbacks() {
   return {.synced =
               [this](WriteId write, Duration mark_wait) {
                 directory_watch_.check();
-                state_watch_.run_if_due();
+                state_watch_.run_if_due(backend_->names_have_changed());
                 mailbox_.post([this, write, mark_wait] { replica_.on_synced(write, mark_wait); });
               },
           .failed =
@@ -195,6 +198,7 @@ void Life::publish_status() {
   if (status.report.ready && !std::exchange(was_ready_, true)) {
     spdlog::info("ready, at index {}", number(status.report.applied));
   }
+  if (size_check_ && !was_ready_) size_check_->poll();
   if (set_aside_.can_be_judged(status.report)) {
     machine_.in_background(
         [this, history = replica_.history()] { set_aside_.drop_those_within(history); });

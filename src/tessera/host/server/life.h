@@ -5,6 +5,7 @@
 #include "tessera/host/server/pinning.h"
 #include "tessera/host/server/recover.h"
 #include "tessera/host/server/set_aside.h"
+#include "tessera/host/server/size_check.h"
 #include "tessera/host/server/spill_folder.h"
 #include "tessera/host/storage/file_watch.h"
 #include "tessera/host/storage/threaded_log.h"
@@ -65,6 +66,7 @@ class Life final : private Observer {
   OperatorHandler operator_handler_;
   Moving moving_{host_, machine_, mailbox_};
   std::optional<Pinning> pinning_;
+  std::optional<SizeCheck> size_check_;
 };
 
 }  // namespace tessera::server

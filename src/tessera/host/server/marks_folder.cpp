@@ -143,7 +143,8 @@ storage::DirectoryOptions directory_options(const Options& options) {
                                    .log_bytes = options.cluster.settings.log_bytes,
                                    .random = [] { return config::random_uid().low; },
                                    .original_vacated = options.original_vacated,
-                                   .group_size = options.group_size()};
+                                   .group_size = options.group_size(),
+                                   .open_note = storage::open_note};
   std::optional<fs::path> in_use = recorded_folder(data);
   if (in_use && is_left_behind(storage::mark_file(*in_use, chosen.owner))) in_use.reset();
   if (!options.marks_folder.empty()) {

@@ -168,13 +168,16 @@ Membership check_the_others(const Options& options, ReplicaSet stopped, bool unu
   }
 }
 
-void check_size_with_the_others(const Options& options) {
+bool check_size_with_the_others(const Options& options) {
   admin::Client admin(options.cluster, options.keys);
+  bool answered = false;
   for (const auto& reply :
        admin.call_all(others_of(admin, options), admin::GetStatus{}, kStartPatience)) {
     if (!reply.value || !reply.value->report.ready) continue;
     storage::check_group_size(reply.value->report.membership.size(), options.group_size());
+    answered = true;
   }
+  return answered;
 }
 
 }  // namespace tessera::server

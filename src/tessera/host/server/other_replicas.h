@@ -21,7 +21,7 @@ bool can_elect(const Statuses& voters);
 Membership check_the_others(const Options& options, ReplicaSet stopped, bool unused);
 
 // For a directory that has no record of its group's size. Throws storage::Refusal if a voter that
-// answers promptly has another size than the cluster file.
-void check_size_with_the_others(const Options& options);
+// answers promptly has another size than the cluster file. Returns whether any voter has answered.
+bool check_size_with_the_others(const Options& options);
 
 }  // namespace tessera::server

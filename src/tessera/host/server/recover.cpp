@@ -183,7 +183,6 @@ Recovered recover(storage::DataDirectory& directory, const Options& options,
   storage::OpenedLog log;
   const auto open_log = [&](const storage::RecordVisitor& visit) {
     log = directory.open_log(visit);
-    if (log.ran_elsewhere) directory.record_move();  // The mark no longer shows it.
     return log.problem;
   };
   state::move_from_where_a_restore_puts_it(directory.state_folder());

@@ -123,6 +123,17 @@ void serve_through_restores(const Options& options, int stop_fd, StatusBoard& bo
   }
 }
 
+// A group of one has no peer to learn from after a restore.
+void require_generation(const Options& options) {
+  const std::error_code error = os::generation_error();
+  if (!error || options.without_vmclock || options.group_size() == 1) return;
+  throw std::runtime_error(fmt::format(
+      "cannot read {}: {}. So it would not notice if this machine were restored with its memory, "
+      "which can lose a sale. Let its user read that device. Or, if the machine is never restored "
+      "in that way, add --without-vmclock",
+      os::kGenerationDevice, error.message()));
+}
+
 [[noreturn]] void stop_for_disk(const std::exception& error) {
   throw std::runtime_error(fmt::format(
       "stopped, because its files are gone, or the disk is full or failing: {}", error.what()));
@@ -139,12 +150,7 @@ void serve(const Options& options) {
   const std::unique_ptr<http::Server> monitor = start_monitor(options, board);
   spdlog::info("starting {}, with data in {}", admin::name_of(options.build),
                options.data_folder.string());
-  if (const std::error_code error = os::generation_error()) {
-    spdlog::warn(
-        "cannot read {}: {}. It will not notice if this machine is restored with its memory, which "
-        "can lose a sale. Let its user read that device, and start it again",
-        os::kGenerationDevice, error.message());
-  }
+  require_generation(options);
   try {
     serve_through_restores(options, stop.get(), board);
   } catch (const StoppedWaiting&) {

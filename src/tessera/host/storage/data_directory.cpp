@@ -212,20 +212,34 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
 
   // The replica may act on all that it found, so the mark must cover it.
   const Layout layout(options_.log_bytes, disk_.block_bytes());
-  SegmentWriter writer(disk_, folder, layout, found, life, options_.random());
+  SegmentWriter writer(disk_, folder, layout, found, life);
+  const uint64_t random = options_.random();
   mark->sync();
-  const Proof proof = mark->lead(proof_);
+  const Proof proof = find_proof(*mark, found);
   if (found.lacking) writer.restore(*found.lacking, mark->carried());
   mark->move_to(found.end);
   for (const FramePlace& torn : found.torn) writer.erase(torn);
   writer.record_end(found);
   writer.lay_out();
+  writer.begin(mark->make_salt(random),
+               options_.open_note ? options_.open_note(options_.folder / kEndNote) : nullptr);
   const Progress start = writer.written();
   return {.parts = std::make_shared<LogParts>(
               LogParts{{layout, found}, std::move(writer), std::move(*mark), start, start}),
           .torn_tail = !found.torn.empty(),
-          .proof = proof,
-          .ran_elsewhere = found.ran_elsewhere};
+          .proof = proof};
+}
+
+// This machine's memory says nothing of files that have run on another. The mark is about to move
+// on, so the move is recorded first.
+Proof DataDirectory::find_proof(Mark& mark, const FoundLog& found) {
+  const bool bypassed = mark.was_bypassed(found);
+  const Proof proof = mark.lead(proof_, bypassed ? std::optional(Proof::kNone) : std::nullopt);
+  if (bypassed) record_move();
+  if (proof == Proof::kNewest) forget_move();  // It was killed just as it had caught up.
+  const bool moved =
+      proof == Proof::kNone && has_move_record(disk_, options_, identity_.incarnation);
+  return moved ? Proof::kMovedWithoutVouch : proof;
 }
 
 void DataDirectory::pledge(uint8_t format) {
@@ -272,7 +286,7 @@ void DataDirectory::erase() {
   // First, so that whatever is left if this is cut short has no vote.
   disk_.remove(mark_file(options_.marks_folder, identity_.owner));
   disk_.sync_folder(options_.marks_folder);
-  for (const char* name : {kSegments, kState}) disk_.remove(options_.folder / name);
+  for (const char* name : {kSegments, kState, kEndNote}) disk_.remove(options_.folder / name);
   disk_.sync_folder(options_.folder);
 }
 

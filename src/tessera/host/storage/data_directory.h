@@ -19,6 +19,7 @@
 
 namespace tessera::storage {
 
+class Mark;
 struct LogParts;
 
 struct OpenedLog {
@@ -26,7 +27,6 @@ struct OpenedLog {
   std::string problem;              // Why not.
   bool torn_tail = false;           // A write that was never reported was found cut short.
   Proof proof = Proof::kNone;
-  bool ran_elsewhere = false;  // As in FoundLog.
 };
 
 // For a container whose only volume is its data directory.
@@ -56,6 +56,8 @@ struct DirectoryOptions {
   bool original_vacated = false;
   // As the cluster file has it, or zero to take any.
   size_t group_size = 0;
+  // Opens or makes a small file that is written without syncs. Without it the end is not noted.
+  std::function<std::shared_ptr<Memory>(const Path&)> open_note;
 };
 
 // Makes the directory of a founding replica: one small file. Only a new cluster may do this.
@@ -145,9 +147,7 @@ class DataDirectory {
   // It has caught up since. Any thread may call it.
   void forget_lack();
 
-  // These files have run on another machine, so a vouch must take them for a copy.
-  void record_move();
-  // It has caught up since. Any thread may call it.
+  // It has caught up since any move. Any thread may call it.
   void forget_move();
 
   // Streams the records, oldest first, makes them durable, and lays out missing segments. If there
@@ -175,6 +175,8 @@ class DataDirectory {
  private:
   std::string find_reason_to_rejoin();
   std::string take_over_mark();
+  void record_move();
+  Proof find_proof(Mark& mark, const FoundLog& found);
   void begin_life();
   void lock_new_mark();
 

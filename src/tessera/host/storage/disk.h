@@ -7,6 +7,7 @@
 #include <string>
 
 #include "tessera/base/bytes.h"
+#include "tessera/host/os/file_stamps.h"
 
 namespace tessera::storage {
 
@@ -52,7 +53,8 @@ class File {
   virtual void sync() = 0;
   [[nodiscard]] virtual uint64_t size() = 0;
   // Sets some space aside past the end, if the file system can. Writes inside the file leave it,
-  // but a program that copies over the file truncates it, and so gives itself away.
+  // but a program that copies over the file truncates it, and so gives itself away. That also fails
+  // the next sync.
   virtual void reserve() = 0;
   [[nodiscard]] virtual Birth birth() = 0;
 };
@@ -82,6 +84,8 @@ class Disk {
   virtual std::unique_ptr<Lock> lock(const Path& path) = 0;
 
   virtual bool exists(const Path& path) = 0;
+  // Empty if there is no such file.
+  virtual std::optional<os::FileStamp> stamp(const Path& file) = 0;
   // Names, sorted.
   virtual std::vector<std::string> list(const Path& folder) = 0;
   // The parent must exist, and the folder may. Only its owner can enter a new one.

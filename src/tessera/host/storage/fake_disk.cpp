@@ -199,6 +199,10 @@ std::unique_ptr<Lock> FakeDisk::lock(const Path& path) {
 
 bool FakeDisk::exists(const Path& path) { return names_.contains(path.native()) || path == "/"; }
 
+std::optional<os::FileStamp> FakeDisk::stamp(const Path& file) {
+  return exists(file) ? std::optional(os::FileStamp{}) : std::nullopt;
+}
+
 std::vector<std::string> FakeDisk::list(const Path& folder) {
   if (!exists(folder)) throw DiskError("no such folder: " + folder.string());
   std::vector<std::string> names;

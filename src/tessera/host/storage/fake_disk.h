@@ -48,6 +48,8 @@ class FakeDisk final : public Disk {
   std::unique_ptr<File> create(const Path& file) override;
   std::unique_ptr<Lock> lock(const Path& path) override;
   bool exists(const Path& path) override;
+  // Nobody else writes its files, so this says only whether it is there.
+  std::optional<os::FileStamp> stamp(const Path& file) override;
   std::vector<std::string> list(const Path& folder) override;
   void make_folder(const Path& folder) override;
   void rename(const Path& from, const Path& to) override;

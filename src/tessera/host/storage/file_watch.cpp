@@ -24,12 +24,12 @@ void PathWatch::check() const {
   if (!holds()) fail_as_gone(path_);
 }
 
-void PacedCheck::run_if_due() {
+void PacedCheck::run_if_due(bool names_have_changed) {
   // So it takes at most half a percent of its thread's time, unless it takes over 10 ms.
   constexpr int kRest = 200;
   constexpr Duration kLongestRest = 2s;
   const Instant began = os::now();
-  if (began < due_) return;
+  if (began < due_ && !names_have_changed) return;
   check_();
   due_ = began + std::min<Duration>((os::now() - began) * kRest, kLongestRest);
 }

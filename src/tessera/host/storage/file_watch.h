@@ -33,8 +33,9 @@ class PathWatch {
 class PacedCheck {
  public:
   explicit PacedCheck(std::function<void()> check) : check_(std::move(check)) {}
-  // It is due after a rest that is in proportion to its last run, and at most 2 s.
-  void run_if_due();
+  // It is due as soon as a name has changed, as by a deletion. A write into a file shows only after
+  // a rest that is in proportion to its last run, and at most 2 s.
+  void run_if_due(bool names_have_changed);
 
  private:
   std::function<void()> check_;

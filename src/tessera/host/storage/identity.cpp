@@ -53,8 +53,9 @@ std::optional<Identity> read_newest_identity(Disk& disk, const Path& folder) {
 }
 
 void write_identity(Disk& disk, const Path& folder, const Identity& identity) {
-  const Bytes contents =
-      encode(identity.owner, identity.incarnation, identity.stage, identity.group_size);
+  Bytes contents = encode(identity.owner, identity.incarnation, identity.stage);
+  // Release 0.2.0 takes one more byte for damage, and its directories have no size to record.
+  if (identity.group_size != 0) Writer(contents).put(identity.group_size);
   replace_file(disk, identity_file(folder), Magic::kIdentity, contents, identity.pledged);
   if (identity.unused()) return;
   replace_file(disk, folder / kSpare, Magic::kIdentity, contents, identity.pledged);

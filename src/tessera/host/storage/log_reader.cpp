@@ -127,8 +127,14 @@ class LogReader {
       log_.problem = fmt::format("a record makes no sense in write {} of the log ({}, byte {})",
                                  header.number, segment.file, segment.used_bytes);
     }
-    const bool new_start = std::exchange(salt_, header.salt) != header.salt;
-    log_.ran_elsewhere |= new_start && header.number > mark_.frame;
+    const std::optional<uint64_t> before = std::exchange(salt_, header.salt);
+    if (header.number > mark_.frame && before != header.salt) {
+      if (before) {
+        log_.salts_past_mark.push_back(header.salt);
+      } else {
+        log_.salt_after_trimmed_mark = header.salt;
+      }
+    }
     last_trim_ = std::max(last_trim_, header.first_segment);
     log_.end.frame = header.number;
     log_.end.checksum = frame->checksum;

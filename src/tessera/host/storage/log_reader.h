@@ -34,9 +34,10 @@ struct FoundLog {
   std::vector<std::string> spare_files;
   std::optional<Vote> vote;
   LogEnd end;
-  // A start of which the mark knows nothing has written to the log. That was on another machine,
-  // unless it was killed in its very first write.
-  bool ran_elsewhere = false;
+  std::vector<uint64_t>
+      salts_past_mark;  // Of the starts whose first frame the mark does not cover.
+  // Of the log's first frame, if that is past the mark. Its start may have begun long before.
+  std::optional<uint64_t> salt_after_trimmed_mark;
 
   [[nodiscard]] bool has_end_block() const {
     return !segments.empty() && segments.back().has_end_block;

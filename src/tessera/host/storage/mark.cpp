@@ -14,6 +14,11 @@ constexpr size_t kSlotBytes = 128;
 // A birth in this version says that the mark is vacated. So earlier releases refuse it too.
 constexpr uint8_t kVacatedVersion = 5;
 static_assert(kVacatedVersion != kLayoutVersion && kVacatedVersion <= kFormatVersion);
+// The bits of a count above these tell the marks of one life apart.
+constexpr int kNameShift = 40;
+// The parts of a salt that say which mark its start had, and how often that had been written.
+constexpr uint64_t kSaltName = ~uint64_t{0} << 36;
+constexpr uint64_t kSaltCount = 0xff;
 
 uint64_t offset_of(uint64_t count, size_t block_bytes) {
   return count % 2 * round_up(kSlotBytes, block_bytes);
@@ -65,8 +70,8 @@ void Mark::write(Disk& disk, const Path& file, const Slot& slot, ByteView carrie
   });
 }
 
-Mark Mark::reset(Disk& disk, const Path& file, Checksum life, const LogEnd& end) {
-  const Slot slot{.life = life, .end = end};
+Mark Mark::reset(Disk& disk, const Path& file, Checksum life, const LogEnd& end, uint64_t random) {
+  const Slot slot{life, random << kNameShift, end};
   write(disk, file, slot, {});
   return {disk.open(file), disk.block_bytes(), slot};
 }
@@ -143,6 +148,23 @@ void Mark::move_to(const LogEnd& synced, ByteView next) {
 // A frame's checksum stands for the whole log up to it.
 Checksum Mark::slot_digest() const { return checksum_of(encode(slot_)); }
 Checksum Mark::whole_digest() const { return checksum_of(encode(slot_, end())); }
+
+uint64_t Mark::make_salt(uint64_t random) const {
+  const Checksum name = checksum_of(encode(slot_.count >> kNameShift, file_->birth().time_ns));
+  return (name.value & kSaltName) | (random & ~(kSaltName | kSaltCount)) |
+         (slot_.count & kSaltCount);
+}
+
+// A start that is cut short in its first write has not moved the mark since it made its salt. At
+// most it has written the slot again, with a copy of that frame, which a power cut has torn.
+bool Mark::was_bypassed(const FoundLog& log) const {
+  const uint64_t own = make_salt(0);
+  const auto is_foreign = [own](uint64_t salt) { return ((salt ^ own) & kSaltName) != 0; };
+  if (log.salt_after_trimmed_mark && is_foreign(*log.salt_after_trimmed_mark)) return true;
+  return std::ranges::any_of(log.salts_past_mark, [&](uint64_t salt) {
+    return is_foreign(salt) || ((own - salt) & kSaltCount) > 1;
+  });
+}
 
 Proof Mark::lead(std::shared_ptr<ProofRecord> record, std::optional<Proof> given) {
   record_ = std::move(record);

@@ -2,8 +2,8 @@
 // directory, and so exposes a directory that was rolled back.
 #pragma once
 
-#include "tessera/host/storage/frame.h"
 #include "tessera/host/storage/identity.h"
+#include "tessera/host/storage/log_reader.h"
 #include "tessera/host/storage/proof.h"
 
 namespace tessera::storage {
@@ -17,8 +17,10 @@ Path mark_file(const Path& marks_folder, const Owner& owner);
 // as the frame: if only the mark reaches the disk, the log is made whole from it.
 class Mark {
  public:
-  // Atomically replaces the file with the mark of a log that ends there.
-  static Mark reset(Disk& disk, const Path& file, Checksum life, const LogEnd& end = {});
+  // Atomically replaces the file with the mark of a log that ends there. `random` tells it from the
+  // marks that this life has had on other machines.
+  static Mark reset(Disk& disk, const Path& file, Checksum life, const LogEnd& end = {},
+                    uint64_t random = 0);
   // Empty if the file is missing or damaged, or belongs to another life.
   static std::optional<Mark> open(Disk& disk, const Path& file, Checksum life);
 
@@ -41,6 +43,12 @@ class Mark {
   // Writes and syncs. The log must already be synced as far as `synced`. `next` is nothing, or the
   // frame after that, which must stay in the same segment and trim none.
   void move_to(const LogEnd& synced, ByteView next = {});
+  // For the frames of a start, once it has moved the mark. So the log shows whether the frames past
+  // the mark were written here.
+  [[nodiscard]] uint64_t make_salt(uint64_t random) const;
+  // Whether a start has written to this log under another mark, and so on another machine. `log`
+  // must have been read against this one.
+  [[nodiscard]] bool was_bypassed(const FoundLog& log) const;
   // A killed process may have left its last write unsynced. Call before the first move_to, which
   // overwrites the other block.
   void sync();

@@ -95,6 +95,7 @@ class RealDisk::RealFile final : public File {
     held_count_ = 0;
     checked("sync", path_, [&] { return ::fdatasync(fd_.get()); });
     watch_.check();
+    if (reserve_at_ && !has_reserve(examine(STATX_SIZE | STATX_BLOCKS))) fail_as_gone(path_);
   }
 
   uint64_t size() override {
@@ -104,18 +105,18 @@ class RealDisk::RealFile final : public File {
   }
 
   void reserve() override {
-    ::fallocate(fd_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(size()), kReserveBytes);
+    const uint64_t end = size();
+    // To ask again would give the next sync more to do.
+    if (!birth().has_reserve)
+      ::fallocate(fd_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(end), kReserveBytes);
+    if (birth().has_reserve) reserve_at_ = end;
   }
 
   Birth birth() override {
-    struct statx status {};
-    checked("examine", path_, [&] {
-      return ::statx(fd_.get(), "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, &status);
-    });
+    const struct statx status = examine(STATX_BASIC_STATS | STATX_BTIME);
     const statx_timestamp time =
         (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : statx_timestamp{};
-    return {status.stx_ino, time.tv_sec * 1'000'000'000 + time.tv_nsec,
-            status.stx_blocks * S_BLKSIZE >= status.stx_size + kReserveBytes / 2};
+    return {status.stx_ino, time.tv_sec * 1'000'000'000 + time.tv_nsec, has_reserve(status)};
   }
 
  private:
@@ -125,7 +126,20 @@ class RealDisk::RealFile final : public File {
     AlignedBuffer buffer;
   };
 
+  static bool has_reserve(const struct statx& status) {
+    return status.stx_blocks * S_BLKSIZE >= status.stx_size + kReserveBytes / 2;
+  }
+
+  [[nodiscard]] struct statx examine(unsigned fields) const {
+    struct statx status {};
+    checked("examine", path_,
+            [&] { return ::statx(fd_.get(), "", AT_EMPTY_PATH, fields, &status); });
+    return status;
+  }
+
   void write_now(uint64_t offset, ByteView bytes) {
+    if (reserve_at_ && offset + bytes.size() > *reserve_at_)
+      reserve_at_.reset();  // It uses that up.
     for (size_t done = 0; done < bytes.size();) {
       done += checked("write", path_, [&] {
         return ::pwrite(fd_.get(), bytes.data() + done, bytes.size() - done, offset + done);
@@ -137,6 +151,7 @@ class RealDisk::RealFile final : public File {
   Path path_;
   os::Descriptor fd_;
   PathWatch watch_{path_};
+  std::optional<uint64_t> reserve_at_;
   std::vector<Held> held_;  // Those past held_count_ only keep their buffers for reuse.
   size_t held_count_ = 0;
 };
@@ -181,6 +196,14 @@ bool RealDisk::exists(const Path& path) {
   const bool found = fs::exists(path, error);
   if (error) fail("examine", path, error);
   return found;
+}
+
+std::optional<os::FileStamp> RealDisk::stamp(const Path& file) {
+  try {
+    return os::stamp_of(file);
+  } catch (const fs::filesystem_error& error) {
+    fail("examine", file, error.code());
+  }
 }
 
 std::vector<std::string> RealDisk::list(const Path& folder) {

@@ -32,6 +32,7 @@ class RealDisk final : public Disk {
   std::unique_ptr<File> create(const Path& file) override;
   std::unique_ptr<Lock> lock(const Path& path) override;
   bool exists(const Path& path) override;
+  std::optional<os::FileStamp> stamp(const Path& file) override;
   std::vector<std::string> list(const Path& folder) override;
   void make_folder(const Path& folder) override;
   void rename(const Path& from, const Path& to) override;

@@ -18,4 +18,7 @@ std::shared_ptr<Memory> open_memory(const Owner& owner);
 // replica is running.
 bool erase_memory(const Owner& owner);
 
+// For DirectoryOptions::open_note.
+std::shared_ptr<Memory> open_note(const Path& file);
+
 }  // namespace tessera::storage

@@ -40,12 +40,11 @@ void free_surplus_files(Disk& disk, const Path& folder, const Layout& layout) {
 }
 
 SegmentWriter::SegmentWriter(Disk& disk, Path folder, const Layout& layout, const FoundLog& found,
-                             Checksum life, uint64_t salt)
+                             Checksum life)
     : disk_(disk),
       folder_(std::move(folder)),
       layout_(layout),
       life_(life),
-      salt_(salt),
       spare_(found.spare_files.begin(), found.spare_files.end()),
       written_{found.end} {
   for (const FoundSegment& segment : found.segments)
@@ -82,6 +81,17 @@ void SegmentWriter::record_end(const FoundLog& found) {
   for (const FoundSegment& earlier : std::span(found.segments).first(found.segments.size() - 1)) {
     if (earlier.has_end_block) erase({earlier.file, earlier.used_bytes});
   }
+}
+
+void SegmentWriter::begin(uint64_t salt, std::shared_ptr<Memory> note) {
+  salt_ = salt;
+  note_ = std::move(note);
+  if (note_) write_end_note(*note_, life_, written_.end);
+  if (live_.empty()) return;
+  for (LiveFile& file : live_) {
+    if (&file != &live_.back()) file.stamp = disk_.stamp(folder_ / file.name);
+  }
+  file_->reserve();
 }
 
 void SegmentWriter::lay_out() {
@@ -159,21 +169,26 @@ void SegmentWriter::write(QueuedFrame& frame) {
 }
 
 Progress SegmentWriter::sync() {
-  if (unsynced_) file_->sync();
+  if (!unsynced_) return written_;
+  file_->sync();
   unsynced_ = false;
   // Not earlier, or a kill could leave no end block. Not later, or a copy without the new segment
   // would pass for whole while it lacks what has been reported.
-  // A copy sees it without a sync, which would hold up the log. A start erases it again.
-  if (const auto outdated = std::exchange(outdated_end_, {})) {
-    disk_.open(folder_ / outdated->file)
-        ->write(outdated->offset, make_filler(1, layout_.block_bytes).span());
+  if (const auto outgoing = std::exchange(outgoing_, {})) {
+    const auto& [name, offset] = outgoing->end_block;
+    outgoing->file->write(offset, make_filler(1, layout_.block_bytes).span());
+    outgoing->file->sync();
+    const auto finished = std::ranges::find(live_, name, &LiveFile::name);
+    if (finished != live_.end()) finished->stamp = disk_.stamp(folder_ / name);
   }
+  if (note_) write_end_note(*note_, life_, written_.end);
   return written_;
 }
 
 void SegmentWriter::check_files() const {
   for (const LiveFile& file : live_) {
-    if (!disk_.exists(folder_ / file.name)) fail_as_gone(folder_ / file.name);
+    if (file.stamp && disk_.stamp(folder_ / file.name) != file.stamp)
+      fail_as_gone(folder_ / file.name);
   }
 }
 
@@ -215,7 +230,7 @@ void SegmentWriter::wipe_piece() {
 
 void SegmentWriter::begin_segment(SegmentNumber segment) {
   sync();
-  if (file_) outdated_end_ = {live_.back().name, offset_};
+  if (file_) outgoing_ = {std::move(file_), {live_.back().name, offset_}};
   if (spare_.empty()) {
     // Waiting for a trim could deadlock, since a checkpoint may need this very write.
     add_spare();
@@ -224,6 +239,7 @@ void SegmentWriter::begin_segment(SegmentNumber segment) {
   live_.push_back({*spare_.begin(), segment});
   spare_.erase(spare_.begin());
   file_ = disk_.open(folder_ / live_.back().name);
+  file_->reserve();
   offset_ = 0;
 }
 

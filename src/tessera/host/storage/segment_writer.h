@@ -6,6 +6,7 @@
 #include <set>
 
 #include "tessera/host/storage/log_queue.h"
+#include "tessera/host/storage/proof.h"
 
 namespace tessera::storage {
 
@@ -28,9 +29,11 @@ void free_surplus_files(Disk& disk, const Path& folder, const Layout& layout);
 class SegmentWriter {
  public:
   // Goes on at the end of what was found, which it first makes durable.
-  SegmentWriter(Disk& disk, Path folder, const Layout& layout, const FoundLog& found, Checksum life,
-                uint64_t salt);
+  SegmentWriter(Disk& disk, Path folder, const Layout& layout, const FoundLog& found,
+                Checksum life);
 
+  // Call once the files are in order, before the first write. `note`, if any, will follow the end.
+  void begin(uint64_t salt, std::shared_ptr<Memory> note);
   // Durably overwrites one block. A torn frame needs that, or a later torn write could supply the
   // very blocks that it lacks, and bring it back.
   void erase(const FramePlace& place);
@@ -46,7 +49,8 @@ class SegmentWriter {
   std::optional<MarkMove> move_carrying(QueuedFrame& frame, size_t room) const;
   void write(QueuedFrame& frame);
   Progress sync();
-  // Throws DiskError if a segment that the next start needs is gone.
+  // Throws DiskError if a segment that the next start needs is gone, or another program has
+  // written to it.
   void check_files() const;
   // Frees the segments before `first`, once the mark says that no recovery will look for them.
   void release_before(SegmentNumber first);
@@ -54,12 +58,20 @@ class SegmentWriter {
   [[nodiscard]] bool has_to_wipe() const { return !stale_.empty(); }
   // Durably overwrites one piece of what trimmed segments have left in the files.
   void wipe_piece();
+  [[nodiscard]] const Path& folder() const { return folder_; }
   [[nodiscard]] const Progress& written() const { return written_; }
 
  private:
   struct LiveFile {
     std::string name;
     SegmentNumber segment = 0;
+    std::optional<os::FileStamp> stamp;  // Once its last write is over.
+  };
+
+  // The segment before the newest, until the newest has been synced.
+  struct Outgoing {
+    std::unique_ptr<File> file;
+    FramePlace end_block;
   };
 
   // The log overwrites it upwards if it uses the file again, and wiping goes downwards.
@@ -79,14 +91,15 @@ class SegmentWriter {
   Path folder_;
   Layout layout_;
   Checksum life_;
-  uint64_t salt_;
+  uint64_t salt_ = 0;
+  std::shared_ptr<Memory> note_;
   std::deque<LiveFile> live_;
   std::set<std::string> spare_;  // The first is used first, so the same few files take all writes.
   std::unique_ptr<File> file_;   // The newest live one.
   std::map<std::string, Stale> stale_;
   SegmentNumber wipe_before_ = 0;
   uint64_t offset_ = 0;
-  std::optional<FramePlace> outdated_end_;  // The end block of the segment before, until a sync.
+  std::optional<Outgoing> outgoing_;
   bool unsynced_ = false;
   Progress written_;
 };

@@ -14,6 +14,7 @@ namespace tessera::storage {
 ThreadedLog::ThreadedLog(std::shared_ptr<LogParts> parts, Callbacks callbacks)
     : parts_(std::move(parts)),
       callbacks_(std::move(callbacks)),
+      segments_folder_(parts_->writer.folder()),
       writer_([this] { run("log-writer", &ThreadedLog::write_until_stopped); }) {
   try {
     marker_ = std::thread([this] { run("log-marker", &ThreadedLog::mark_until_stopped); });
@@ -136,7 +137,7 @@ size_t ThreadedLog::write_part(std::span<QueuedFrame> frames, PacedCheck& older_
   const Instant written = os::now();
   const Progress synced = parts_->writer.sync();
   const Duration sync_time = os::now() - written;
-  older_segments.run_if_due();
+  older_segments.run_if_due(segments_folder_.has_changed());
   std::unique_lock lock(mutex_);
   parts_->synced = synced;
   synced_at_ = os::now();

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "tessera/base/time.h"
+#include "tessera/host/os/file_stamps.h"
 #include "tessera/replication/ports/log.h"
 
 namespace tessera::storage {
@@ -56,6 +57,7 @@ class ThreadedLog final : public Log {
 
   std::shared_ptr<LogParts> parts_;
   Callbacks callbacks_;
+  os::FolderWatch segments_folder_;
   std::mutex report_mutex_;  // Keeps the callbacks in order, and guards the next two. Taken first.
   std::optional<std::string> failure_;
   bool one_has_ended_ = false;

@@ -7,6 +7,7 @@
 #include "tessera/host/storage/directory_parts.h"
 #include "tessera/host/storage/files.h"
 #include "tessera/host/storage/mark.h"
+#include "tessera/host/storage/segment_writer.h"
 #include "tessera/replication/wire/stay.h"
 
 namespace tessera::storage {
@@ -26,13 +27,35 @@ Path move_record(Path mark, Incarnation incarnation) {
   return mark;
 }
 
+// Earlier releases wrote no end block, and only this machine's mark can show where their log ends.
+void record_end(Disk& disk, const DirectoryOptions& options, const Identity& identity,
+                const Mark& mark) {
+  const Checksum life = life_of(identity);
+  const Path segments = options.folder / kSegments;
+  const FoundLog log = read_log(
+      disk, segments, life, mark.end(), [](auto...) { return true; }, mark.carried());
+  if (!log.problem.empty() || log.has_end_block() || mark.was_bypassed(log)) return;
+  SegmentWriter writer(disk, segments, {options.log_bytes, disk.block_bytes()}, log, life);
+  if (log.lacking) writer.restore(*log.lacking, mark.carried());
+  for (const FramePlace& torn : log.torn) writer.erase(torn);
+  writer.record_end(log);
+}
+
 }  // namespace
 
 std::vector<Path> vacate(Disk& disk, const DirectoryOptions& options) {
-  if (const auto identity = read_identity(disk, options.folder)) check_owner(*identity, options);
+  const auto identity = read_identity(disk, options.folder);
+  if (identity) check_owner(*identity, options);
   const auto lock = disk.exists(options.folder) ? take_lock(disk, options.folder) : nullptr;
   std::vector<Path> files = marks_here(disk, options);
+  const auto mark =
+      identity ? Mark::open(disk, mark_in_use(disk, options), life_of(*identity)) : std::nullopt;
+  const bool believed = mark && !mark->is_copy();
   for (const Path& file : files) Mark::vacate(disk, file);
+  try {
+    if (believed) record_end(disk, options, *identity, *mark);
+  } catch (const DiskError&) {  // The disk may be why it moves. A vouch will say what is lacking.
+  }
   return files;
 }
 
@@ -77,7 +100,7 @@ Proof proof_of_vouch(Disk& disk, const DirectoryOptions& options, const Identity
     if (mark->is_copy() && !only_changed_folders) continue;
     if (mark->end().frame >= end.frame) return Proof::kVouched;
     const FoundLog log = read_log(disk, segments, life, mark->end(), [](auto...) { return true; });
-    if (log.problem.empty() && !log.ran_elsewhere) return Proof::kVouched;
+    if (log.problem.empty() && !mark->was_bypassed(log)) return Proof::kVouched;
   }
   return Proof::kMoved;
 }

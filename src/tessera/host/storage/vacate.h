@@ -5,9 +5,9 @@
 
 namespace tessera::storage {
 
-// Makes every start on this machine's mark refuse, until a vouch. The data directory is not
-// changed, and need not be there. Returns the marks that it found. Throws Refusal if the directory
-// is in use, or another replica's.
+// Makes every start on this machine's mark refuse, until a vouch. The data directory need not be
+// there, and gets at most the end block that its log lacks. Returns the marks that it found. Throws
+// Refusal if the directory is in use, or another replica's.
 std::vector<Path> vacate(Disk& disk, const DirectoryOptions& options);
 
 // Throws Refusal if the mark is vacated, whatever the data directory holds.

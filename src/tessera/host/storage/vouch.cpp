@@ -164,9 +164,9 @@ void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& read
         disk, folder, id, end, [](auto...) { return true; }, mark->carried());
     lack = marked.problem;
     if (lack.empty() && marked.lacking) {
-      SegmentWriter(disk, folder, layout, marked, id, 0).restore(*marked.lacking, mark->carried());
+      SegmentWriter(disk, folder, layout, marked, id).restore(*marked.lacking, mark->carried());
       life = read_life(disk, life.folder, life.identity, readers);
-      if (whole) SegmentWriter(disk, folder, layout, life.found, id, 0).record_end(life.found);
+      if (whole) SegmentWriter(disk, folder, layout, life.found, id).record_end(life.found);
     }
     // Earlier releases wrote no end block, so there the mark is the only record.
     whole |= life.identity.pledged < kEndBlockFormat && mark->end().frame == life.found.end.frame;
@@ -181,9 +181,19 @@ void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& read
                     folder.string()));
   }
   if (lack.empty()) lack = read_reason(disk, life.folder / kLack, Magic::kLack).value_or("");
-  if (lack.empty() && !whole && !unwritten) lack = describe_missing_end(life.found);
+  if (lack.empty() && !whole && !unwritten) {
+    lack =
+        describe_missing_end(life.found) + ", as one does after `tessera vacate` on its old host";
+  }
   // A second copy over a first, if it is broken off, may leave the first one's end block.
   if (lack.empty()) lack = find_sign_of_more(disk, folder, id, life.found);
+  const Path note = options.folder / kEndNote;
+  const FrameNumber noted =
+      options.open_note && disk.exists(note) ? read_end_note(*options.open_note(note), id) : 0;
+  if (lack.empty() && noted > life.found.end.frame) {
+    lack = fmt::format("the log ends at write {}, but {} is from write {}", life.found.end.frame,
+                       note.string(), noted);
+  }
   if (!lack.empty() && short_log == ShortLog::kRefuse) {
     throw Refusal(
         fmt::format("its log is damaged or incomplete: {}. Copy it again, or vouch for other "
@@ -198,9 +208,10 @@ void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& read
   if (!problem.empty()) throw Refusal("a start would not vote with these files: " + problem);
 
   // From here on they are what the replica has, and another vouch need not accept the loss again.
-  SegmentWriter writer(disk, folder, layout, life.found, id, 0);
+  SegmentWriter writer(disk, folder, layout, life.found, id);
   for (const FramePlace& torn : life.found.torn) writer.erase(torn);
   writer.record_end(life.found);
+  if (noted > life.found.end.frame) disk.remove(note);
 }
 
 // Until the caller writes the life's own identity, a start or another vouch sets them aside again,
@@ -258,7 +269,7 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
   if (was_aside) bring_back(disk, options, *identity, life.folder);
   make_folders(disk, options.marks_folder);
   Mark::reset(disk, mark_file(options.marks_folder, options.owner), life_of(life.identity),
-              life.found.end)
+              life.found.end, options.random())
       .lead(std::make_shared<ProofRecord>(options.memory), proof);
   write_identity(disk, folder, life.identity);
   if (was_aside) remove_aside(disk, life.folder);

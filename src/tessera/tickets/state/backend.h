@@ -45,6 +45,8 @@ class Backend {
   // Throws DiskError if a file that the next open needs has been deleted or replaced. It waits for
   // no commit.
   virtual void check_files() const {}
+  // Whether any of its files may have come or gone since the last call. It is quick.
+  [[nodiscard]] virtual bool names_have_changed() const { return false; }
 
   // Rewrites the files at once if they may hold anything that was shredded, and says whether they
   // did. No Store may be open. Otherwise that happens by itself, in the background.

@@ -6,6 +6,7 @@
 
 #include "tessera/host/config/layout.h"
 #include "tessera/host/net/poll.h"
+#include "tessera/host/os/generation.h"
 
 namespace tessera::cluster {
 
@@ -38,10 +39,13 @@ fs::path log_file_in(const fs::path& folder, const std::string& name) {
 }
 
 Launch serve_launch(const fs::path& folder, admin::Target target) {
-  return {
+  Launch launch{
       .arguments = {"serve", "--config", config::cluster_file_in(fs::absolute(folder)), "--group",
                     std::to_string(target.group), "--replica", std::to_string(target.replica)},
       .log = log_file_in(folder, config::replica_name(target.group, target.replica))};
+  // A restore of this machine would take back all the replicas, so none could make up for another.
+  if (os::generation_error()) launch.arguments.emplace_back("--without-vmclock");
+  return launch;
 }
 
 void wait_until_ready(admin::Client& admin, const fs::path& folder,
