@@ -9,6 +9,6 @@ A move after the pledge begins a stay at once, and `upgrade finish` waits until 
 
 We rejected a new stay for every replica at the switch, which would pause the sale, and voiding all proofs of format 3, which would make each restart a reboot.
 
-**Still open.** A group that stays in format 3 records no stays.
+A group that stays in format 3 had [the same bug](no-stays-in-format-3.md).
 
-**Test.** `sim.Seeds/StaleProofs.DoNotCountThoughTheMoveWas...`, and the fault is back in the seeds. `StillLoseASaleInAGroupOfFormat3` asserts what is open.
+**Test.** `sim.Seeds/StaleProofs.DoNotCountThoughTheMoveWas...`, and the fault is back in the seeds.

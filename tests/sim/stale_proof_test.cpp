@@ -104,8 +104,14 @@ TEST_P(StaleProofs, DoNotCountThoughTheMoveWasBetweenThePledgeAndTheSwitch) {
   expect_a_wait_for_d();
 }
 
-// A known issue: such a group records no stays.
-TEST_P(StaleProofs, StillLoseASaleInAGroupOfFormat3) {
+TEST_P(StaleProofs, DoNotCountInAGroupOfFormat3) {
+  setup.format = kOldestFormat;
+  sell_and_return_to(move_c_while_a_is_down());
+  expect_a_wait_for_d();
+}
+
+TEST_P(StaleProofs, InAGroupOfFormat3WouldLoseASaleIfTheyDid) {
+  const PlantedBug bug("stale_proof_counts");
   setup.format = kOldestFormat;
   sell_and_return_to(move_c_while_a_is_down());
   EXPECT_THROW(wait(5s), Violation);

@@ -51,6 +51,18 @@ class BenchTop : public testing::Test, Observer, Network, Directory, public Log 
     for (ReplicaId id = 0; id < 5; ++id) hear(id, {.clock = 1000});
   }
 
+  wire::StayAnswer answer_of(ReplicaId id, wire::Stay synced = {}) {
+    return {0,
+            context.run,
+            id,
+            Incarnation::kFounder,
+            log.stays(),
+            synced,
+            {},
+            {},
+            std::vector(5, Incarnation::kFounder)};
+  }
+
   // Takes the messages of one kind sent to peers so far, each with its receiver.
   template <class Message>
   std::vector<std::pair<ReplicaId, Message>> take_sent() {

@@ -11,7 +11,10 @@ class Consensus : public BenchTop {
     ASSERT_TRUE(node.on_append(header(1, term), std::move(append)));
     node.follower()->append_ready(UINT64_MAX);
   }
-  Consensus() { hear_everyone(); }
+  Consensus() {
+    hear_everyone();
+    for (const ReplicaId id : {1, 2}) node.on_stay_answer(id, answer_of(id));
+  }
 
   void sync() { node.on_synced(writes); }
   void acknowledge(std::initializer_list<ReplicaId> by, uint64_t index) {

@@ -10,15 +10,8 @@ class Unproven : public BenchTop {
   Unproven() {
     context.format = wire::kStaysFormat;
     settle();
-    for (const ReplicaId id : {1, 2, 3, 4}) {
-      node.on_stay_answer(id, {.asker = context.id,
-                               .asked_by = context.run,
-                               .id = id,
-                               .incarnation = Incarnation::kFounder,
-                               .stays = log.stays(),
-                               .synced = log.stays().at(0),
-                               .voters = std::vector(5, Incarnation::kFounder)});
-    }
+    for (const ReplicaId id : {1, 2, 3, 4})
+      node.on_stay_answer(id, answer_of(id, log.stays().at(0)));
   }
 
   // The witness's log is of term 1.

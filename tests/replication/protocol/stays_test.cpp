@@ -8,18 +8,6 @@ class Stays : public BenchTop {
  protected:
   Stays() { context.format = wire::kStaysFormat; }
 
-  wire::StayAnswer answer_of(ReplicaId id, wire::Stay synced = {}) {
-    return {0,
-            context.run,
-            id,
-            Incarnation::kFounder,
-            log.stays(),
-            synced,
-            {},
-            {},
-            std::vector(5, Incarnation::kFounder)};
-  }
-
   consensus::Parts parts{context, roster, post, log};
 };
 
@@ -106,14 +94,33 @@ TEST_F(Stays, ANewIncarnationHearsThree) {
   EXPECT_TRUE(stays.confirmed());
 }
 
-TEST_F(Stays, ChangeNeitherWireNorLogBeforeThePledge) {
+TEST_F(Stays, AreNotAskedOfEarlierReleasesBeforeThePledge) {
   context.format = context.pledged = wire::kStaysFormat - 1;
   consensus::Stays stays(parts, Proof::kNone);
+  for (const ReplicaId id : {1, 2}) hear(id);
+  hear(3, {.readiness = Readiness::kReady});
   stays.poll();
-  EXPECT_TRUE(stays.settled());
-  EXPECT_EQ(writes, 0);
-  EXPECT_TRUE(take_sent<wire::StayAsk>().empty());
-  EXPECT_EQ(wire::encode_vote({{Term{3}, 1}}), (Bytes{3, 1, 0}));
+  const auto asked = take_sent<wire::StayAsk>();
+  ASSERT_EQ(asked.size(), 1);
+  EXPECT_EQ(asked[0].first, 3);
+  EXPECT_FALSE(stays.confirmed());
+  EXPECT_FALSE(stays.on_answer(3, answer_of(3, log.stays().at(0))));
+  EXPECT_TRUE(stays.confirmed());
+}
+
+TEST_F(Stays, AreSkippedByEarlierReleasesBeforeThePledge) {
+  const wire::VoteRecord record{{Term{3}, 1},
+                                {{Incarnation::kFounder, Index{7}, Term{2}}, {}},
+                                {{1, Incarnation::kFounder, 9, 9}}};
+  const Bytes bytes = wire::encode_vote(record, wire::kStaysFormat - 1);
+  EXPECT_EQ(wire::decode_vote(bytes).value_or(wire::VoteRecord{}).stays, record.stays);
+  struct InFormat3 {
+    wire::StoredVote vote;
+    std::vector<wire::Receipt> receipts;
+  };
+  EXPECT_EQ(encode(decode<InFormat3>(bytes).value_or(InFormat3{})),
+            encode(record.vote, record.receipts));
+  EXPECT_EQ(wire::encode_vote({{Term{3}, 1}}, wire::kStaysFormat - 1), (Bytes{3, 1, 0}));
 }
 
 TEST_F(Stays, AreAskedAboutBeforeALogFromBeforeTheSwitchVotesForOneFromAfter) {

@@ -332,7 +332,6 @@ void Nemesis::change_host(ReplicaId id) {
   world_.scheduler().trace(1, "r{} goes to another host", id);
   world_.node(id).kill();
   left_hosts_[id] = world_.node(id).image();
-  if (world_.oracle().has_switched()) left_after_switch_ |= only(id);
   reboot(id);
 }
 
@@ -350,10 +349,7 @@ void Nemesis::run_on_a_second_host(ReplicaId id, std::span<const ReplicaId> unaw
 }
 
 void Nemesis::return_to_host(ReplicaId id) {
-  // StaleProofs.StillLoseASaleInAGroupOfFormat3 has the return that this leaves out.
-  const bool covered = contains(left_after_switch_, id) ||
-                       world_.oracle().recording_stays() == first_replicas(world_.all().size());
-  if (!left_hosts_.contains(id) || !covered || !may_roll_back(id)) return reboot(id);
+  if (!left_hosts_.contains(id) || !may_roll_back(id)) return reboot(id);
   rolled_back_ = id;
   world_.scheduler().trace(1, "r{} returns to the host that it left", id);
   Node& node = world_.node(id);

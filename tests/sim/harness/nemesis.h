@@ -77,7 +77,6 @@ class Nemesis {
   std::map<ReplicaId, Node::Image> left_hosts_;
   bool rollbacks_;
   bool host_changes_;
-  ReplicaSet left_after_switch_ = 0;
   ReplicaId rolled_back_ = kNoReplica;  // The last one.
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::shared_ptr<bool> raging_;

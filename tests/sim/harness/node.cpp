@@ -118,7 +118,6 @@ class Node::Server final : private Observer {
     require(applied.format <= directory_->pledged(),
             "format: replica {} applies one that it has not pledged", life_.id);
     around_.oracle.reached_format(applied.index, applied.format);
-    if (applied.format >= wire::kStaysFormat) around_.oracle.records_stays(life_.id);
   }
 
   void receive(const PacketPtr& packet) {

@@ -45,10 +45,6 @@ class Oracle {
   void applied_write(const Request& request, Stamp stamp, const Answer& answer);
   void reached_state(Index index, Checksum state);
   void reached_format(Index index, uint8_t format);
-  [[nodiscard]] bool has_switched() const { return first_switched_ != Index{UINT64_MAX}; }
-  // The places that have applied an entry of a format with stays.
-  void records_stays(ReplicaId id) { recording_stays_ |= only(id); }
-  [[nodiscard]] ReplicaSet recording_stays() const { return recording_stays_; }
 
   // The last datagram of the answer left its replica at `replied`.
   void answered(const Attempt& attempt, Instant replied);
@@ -108,7 +104,6 @@ class Oracle {
   Index applied_{};
   Index last_unswitched_{};
   Index first_switched_{UINT64_MAX};
-  ReplicaSet recording_stays_ = 0;
   bool divergence_ = false;
   UnixMs clock_error_ms_ = 0;
 };

@@ -124,8 +124,7 @@ def test_a_machine_restored_with_its_memory_loses_no_sale():
     promise(hold_the_seat(cluster, 200).returncode != 0, "the seat was held again")
 
 
-def test_a_volume_that_returns_to_its_first_host_waits_for_a_witness():
-    cluster = founded()
+def return_a_volume_to_its_first_host(cluster):
     cluster.stop(C)
     cluster.sell("gala", 99, "--seats", "S1", 1, 4, "--timeout", "60s")  # So another leads.
     start(cluster, C)
@@ -143,6 +142,14 @@ def test_a_volume_that_returns_to_its_first_host_waits_for_a_witness():
     expect_c_to_wait(cluster)
     assert "its proof is stale" in cluster.log(*C)
     expect_the_sale_once_d_is_back(cluster)
+
+
+def test_a_volume_that_returns_to_its_first_host_waits_for_a_witness():
+    return_a_volume_to_its_first_host(founded())
+
+
+def test_a_volume_that_returns_to_its_first_host_waits_in_format_3_too():
+    return_a_volume_to_its_first_host(founded(flags=("--log-format", 3)))
 
 
 def start_in_a_virtual_machine(cluster, replica):

@@ -9,6 +9,7 @@
 #include "tessera/host/storage/log_parts.h"
 #include "tessera/host/storage/log_survey.h"
 #include "tessera/host/storage/vacate.h"
+#include "tessera/replication/wire/stay.h"
 
 namespace tessera::storage {
 namespace {
@@ -237,8 +238,9 @@ Proof DataDirectory::find_proof(Mark& mark, const FoundLog& found) {
   const Proof proof = mark.lead(proof_, bypassed ? std::optional(Proof::kNone) : std::nullopt);
   if (bypassed) record_move();
   if (proof == Proof::kNewest) forget_move();  // It was killed just as it had caught up.
-  const bool moved =
-      proof == Proof::kNone && has_move_record(disk_, options_, identity_.incarnation);
+  // An earlier release would forget the line of stays of files that have not pledged.
+  const bool moved = proof == Proof::kNone && identity_.pledged >= wire::kStaysFormat &&
+                     has_move_record(disk_, options_, identity_.incarnation);
   return moved ? Proof::kMovedWithoutVouch : proof;
 }
 

@@ -270,7 +270,7 @@ WriteId RaftLog::write_vote() {
   solid_saved_ = context_.solid;
   new_receipts_ = false;
   solid_due_ = context_.now + kSolidPeriod;
-  const Bytes record = wire::encode_vote(vote_);
+  const Bytes record = wire::encode_vote(vote_, context_.pledged);
   const ByteView part = record;
   return disk_.append(RecordKind::kVote, solid_saved_, {&part, 1});
 }

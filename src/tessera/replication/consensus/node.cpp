@@ -194,7 +194,6 @@ void Node::on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask) {
   // A new incarnation votes only once a candidate's log has admitted it.
   if (ask.voter != context.incarnation && !TESSERA_PLANTED("wiped_replica_votes")) return;
   if (from.term != context.term) return;
-  stays_.on_candidate(from);
   const Reach end(ask.last_term, ask.last);
   if (end < log.end() || (probation_ && !probation_->allows(end))) return;
   if (ask.trial) {

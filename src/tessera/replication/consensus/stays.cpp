@@ -31,7 +31,24 @@ Stays::Stays(Parts& parts, Proof proof)
                TESSERA_PLANTED("stale_proof_counts")),
       vouched_(proof == Proof::kVouched || proof == Proof::kMoved),
       moved_(proof == Proof::kMoved || proof == Proof::kMovedWithoutVouch),
-      must_begin_(proof == Proof::kNone || (trusted_ && asks_first())) {}
+      must_begin_(asks_first() ? trusted_ : proof != Proof::kNewest) {}
+
+// Only this release says its readiness.
+ReplicaSet Stays::keepers() const {
+  const peers::Context& context = parts_.context;
+  if (context.pledged >= wire::kStaysFormat) return context.others();
+  ReplicaSet keepers = 0;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    const peers::Peer& peer = parts_.roster[id];
+    if (peer.status.readiness || peer.header.pledged >= wire::kStaysFormat) keepers |= only(id);
+  }
+  return keepers & context.others();
+}
+
+ReplicaSet Stays::excused() const {
+  const ReplicaSet older = parts_.context.others() & ~keepers();
+  return older == 0 ? 0 : older & parts_.roster.all_alive();
+}
 
 void Stays::on_exposed() {
   must_begin_ = began_ || !moved_;
@@ -152,7 +169,7 @@ bool Stays::on_ask(const peers::Sender& from, wire::StayAsk ask) {
                        latest_stay(log.synced_stays(), ask.asker, ask.incarnation), log.end().first,
                        log.last(), voters_of(context.membership), from.stray});
   if (from.stray) return false;
-  const ReplicaSet others = std::exchange(ask.pass_to, 0) & context.others();
+  const ReplicaSet others = std::exchange(ask.pass_to, 0) & keepers();
   parts_.post.to_peers(others, std::move(ask));
   return overturned;
 }
@@ -209,6 +226,7 @@ void Stays::judge() {
                                                       context.incarnation) == log.stays().end();
   const size_t quorum = context.membership.quorum();
   const size_t needed = began_ || newcomer ? context.size() - quorum + 1 : quorum - 1;
+  const ReplicaSet older = excused();
   Reach best;
   const auto count_up_to = [&](Reach end, const std::vector<Incarnation>& voters) {
     ReplicaSet counted = 0;
@@ -216,7 +234,12 @@ void Stays::judge() {
       if (answer.end() <= end && voters[answer.id] == answer.incarnation && counts(answer))
         counted |= only(answer.id);
     }
-    confirmed_ |= std::cmp_greater_equal(std::popcount(counted), needed);
+    ReplicaSet all = counted;
+    for (ReplicaId id = 0; id < context.size(); ++id) {
+      if (contains(older, id) && voters[id] == parts_.roster[id].header.incarnation)
+        all |= only(id);
+    }
+    confirmed_ |= std::cmp_greater_equal(std::popcount(all), needed);
     if (end >= best) std::tie(best, heard_) = std::pair(end, counted);
   };
   count_up_to(log.end(), voters_of(context.membership));
@@ -235,17 +258,20 @@ void Stays::poll() {
   peers::Context& context = parts_.context;
   if (!in_force()) return;
   if (must_begin_ && !left_behind()) begin();
-  // Its peers are asked as soon as they may hear of its stay.
-  if (const wire::Stay told = own_to_tell(); std::exchange(told_, told) != told) asked_.reset();
+  if (!confirmed() && !left_behind() && excused() != 0) judge();
   const ReplicaSet unheard = context.others() & ~heard_;
   if (confirmed() && unheard == 0) return;
+  // Its peers are asked as soon as they may hear of its stay.
+  const std::pair told(own_to_tell(), keepers());
+  if (std::exchange(told_, told) != told) asked_.reset();
+  if (confirmed() && (unheard & keepers()) == 0) return;
   if (asked_ && !context.due(*asked_ + context.settings.heartbeat)) return;
   const bool again = std::exchange(asked_, context.now).has_value();
   context.wake_at(context.now + context.settings.heartbeat);
   if (confirmed()) {  // The rest are told as they appear.
-    parts_.post.to_peers(unheard & parts_.roster.all_alive(), question(0));
+    parts_.post.to_peers(unheard & keepers() & parts_.roster.all_alive(), question(0));
   } else {  // A quorum may be connected only through its leader.
-    parts_.post.to_peers(context.others(), question(again ? unheard : 0));
+    parts_.post.to_peers(keepers(), question(again ? unheard : 0));
   }
 }
 

@@ -31,11 +31,6 @@ class Stays {
   void poll();
   // Something else has overturned its proof.
   void on_exposed();
-  // Its own log may be from before the switch to format 4, though the group's is not.
-  void on_candidate(const wire::PeerHeader& from) {
-    switched_ |= from.format >= wire::kStaysFormat;
-  }
-  // A start that caught up before that switch begins no stay after it.
   void on_caught_up() { must_begin_ = vouched_ = moved_ = false; }
 
   // The operator's word lasts until the replica has caught up, or has heard of a later stay.
@@ -59,16 +54,14 @@ class Stays {
   // Whether its stay is on its own disk too. Its next start would otherwise take it for another's.
   [[nodiscard]] bool settled() const;
   // The places whose answers count so far.
-  [[nodiscard]] ReplicaSet heard() const { return heard_; }
+  [[nodiscard]] ReplicaSet heard() const { return heard_ | excused(); }
 
  private:
-  [[nodiscard]] bool in_force() const {
-    const peers::Context& context = parts_.context;
-    // A start without a proof may be a move, and those are recorded from the pledge on.
-    const bool moving =
-        (must_begin_ || began_ || asks_first()) && context.pledged >= wire::kStaysFormat;
-    return (switched_ || moving || context.format >= wire::kStaysFormat) && context.size() > 1;
-  }
+  [[nodiscard]] bool in_force() const { return parts_.context.size() > 1; }
+  // The peers that may be asked.
+  [[nodiscard]] ReplicaSet keepers() const;
+  // The peers that run an earlier release in format 3. They keep no stays, so they count as heard.
+  [[nodiscard]] ReplicaSet excused() const;
   [[nodiscard]] bool asks_first() const { return vouched_ || moved_; }
   [[nodiscard]] bool is_own(const wire::Stay& stay) const;
   [[nodiscard]] wire::Stay own() const;
@@ -87,7 +80,6 @@ class Stays {
   bool trusted_;  // By a setting. It tells its peers, but waits for none.
   bool vouched_;
   bool moved_;
-  bool switched_ = false;
   bool must_begin_;
   bool began_ = false;  // In this run.
   bool confirmed_ = false;
@@ -95,7 +87,7 @@ class Stays {
   ReplicaSet heard_ = 0;
   ReplicaSet shunning_ = 0;
   std::optional<Instant> asked_;
-  wire::Stay told_;
+  std::pair<wire::Stay, ReplicaSet> told_;  // What it may tell, and whom.
 };
 
 }  // namespace tessera::consensus

@@ -45,15 +45,41 @@ std::optional<StoredEntry> take_stored_entry(ByteView& bytes) {
   return stored;
 }
 
-Bytes encode_vote(const VoteRecord& record) {
-  return record.stays.empty() ? encode(record.vote, record.receipts) : encode(record);
+namespace {
+
+// Release 0.2.0 takes anything after the receipts for damage, but skips what follows a receipt's
+// own fields.
+struct ReceiptWithStays {
+  using Growable = void;
+  Incarnation incarnation = Incarnation::kNone;
+  Index index{};
+  Term term{};
+  std::vector<Stay> stays;
+};
+
+}  // namespace
+
+Bytes encode_vote(const VoteRecord& record, uint8_t pledged) {
+  if (record.stays.empty()) return encode(record.vote, record.receipts);
+  if (pledged >= kStaysFormat) return encode(record);
+  std::vector<ReceiptWithStays> receipts;
+  receipts.reserve(record.receipts.size());
+  for (const auto& [incarnation, index, term] : record.receipts)
+    receipts.push_back({incarnation, index, term});
+  receipts.at(0).stays = record.stays;
+  return encode(record.vote, receipts);
 }
 
 std::optional<VoteRecord> decode_vote(ByteView record) {
   VoteRecord found;
   Reader reader(record);
-  const bool sound = reader.get(found.vote) && (reader.done() || reader.get(found.receipts)) &&
+  std::vector<ReceiptWithStays> receipts;
+  const bool sound = reader.get(found.vote) && (reader.done() || reader.get(receipts)) &&
                      (reader.done() || reader.get(found.stays)) && reader.done();
+  for (auto& [incarnation, index, term, stays] : receipts) {
+    found.receipts.push_back({incarnation, index, term});
+    if (!stays.empty()) found.stays = std::move(stays);
+  }
   return sound ? std::optional(found) : std::nullopt;
 }
 

@@ -76,9 +76,10 @@ struct VoteRecord {
   StoredVote vote;
   // By place. The replica's own is its commit. Format 1 ends before them.
   std::vector<Receipt> receipts;
-  std::vector<Stay> stays;  // If there are none, as before format 4, it ends before them.
+  std::vector<Stay> stays;  // If there are none, it ends before them.
 };
-Bytes encode_vote(const VoteRecord& record);
+// Before the pledge of kStaysFormat, the stays go where earlier releases skip them.
+Bytes encode_vote(const VoteRecord& record, uint8_t pledged);
 std::optional<VoteRecord> decode_vote(ByteView record);
 
 }  // namespace tessera::wire

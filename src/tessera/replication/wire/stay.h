@@ -5,7 +5,8 @@
 
 namespace tessera::wire {
 
-// The first log format in which replicas record stays.
+// The first log format in which every replica records stays. Before its pledge, only those of this
+// release do.
 constexpr uint8_t kStaysFormat = 4;
 
 // One incarnation's time on one machine: from a start without a proof, through each start with one.
