@@ -9,6 +9,7 @@ One term's eras share their upper half, so that two leaders of a term still show
 
 Hashes in checkpoints were rejected: the holder's commit can be any index, so they would need one for each entry. The cost is that each return of a peer uses one of the 4,096 eras that a checkpoint keeps.
 
-**Still open.** The loss stays silent if the holders took no more entries than the restored leader logged before it heard a peer.
+That left the loss silent if the holders took no more entries than the restored leader logged before it heard a peer. Those entries are the last of their era, and it logs them for at most three heartbeats.
+So a checkpoint now keeps 16 bits of the hash of each era's last 256 entries, for the newest 2,048 such entries. That adds up to 6 KB to its record, and acts at once.
 
-**Test.** `protocol.Consensus.BeginsAnEraWhenAPeersStatusDoesNotFollowOnFromItsLast`. None of our rigs restores a process's memory.
+**Test.** `protocol.Consensus.BeginsAnEraWhenAPeersStatusDoesNotFollowOnFromItsLast` and `sim.Seeds/Histories.OfOneEraAreToldApartByItsLastEntries`. None of our rigs restores a process's memory.

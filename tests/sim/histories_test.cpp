@@ -57,6 +57,30 @@ TEST_P(Histories, ThatWereRecordedDoNotStopAGroupThatHasBeenMended) {
   world.reset();
 }
 
+// A leader that is restored with its memory logs other entries under the era of those that it lost.
+TEST_P(Histories, OfOneEraAreToldApartByItsLastEntries) {
+  start();
+  const auto history = [&] {
+    std::optional<CheckpointMeta> found;
+    node(b).tell([&](replica::Replica& replica) { found = replica.history(); });
+    until("its turn", [&] { return found.has_value(); });
+    return decode_meta(encode_meta(*found)).value();
+  };
+  std::vector<CheckpointMeta> points;
+  for (int entry = 0; entry < 100; ++entry) {
+    result_of(send(api::ReadAvailability{}));
+    points.push_back(history());
+  }
+  for (const ReplicaId leader : {c, d, e}) steer_to(leader);
+  wait(100ms);
+  const CheckpointMeta later = history();
+  for (const CheckpointMeta& point : points) {
+    const Chain other{point.chain.era, point.chain.hash + 1};
+    EXPECT_TRUE(later.includes(point.index, point.chain) && !later.includes(point.index, other));
+    EXPECT_TRUE(later.excludes(point.index, other) && !later.excludes(point.index, point.chain));
+  }
+}
+
 TEST_P(Histories, ATieOfStatesAnswersNothingAndBlamesNobody) {
   setup.replicas = 3;
   start();

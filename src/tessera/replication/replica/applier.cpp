@@ -26,6 +26,21 @@ constexpr size_t kKeptForALongLag = 64 * kMiB;
 
 uint64_t nearly_all(uint64_t budget) { return budget - budget / 16; }
 
+// As far as the log still has it.
+EraEnd end_of_era(const consensus::RaftLog& log, Index last) {
+  const uint64_t era = log.chain_at(last).era;
+  if (era == 0) return {};
+  EraEnd end{last};
+  while (end.first > log.base() && lead(last, end.first) + 1 < EraEnd::kMaxEntries &&
+         log.chain_at(end.first - 1).era == era) {
+    end.first = end.first - 1;
+  }
+  for (Index at = end.first; at <= last; ++at) {
+    end.hashes.push_back(static_cast<uint16_t>(log.chain_at(at).hash));
+  }
+  return end;
+}
+
 }  // namespace
 
 class Applier::Batch final : public Job {
@@ -132,9 +147,8 @@ void Applier::dispatch() {
       dispatched_.time = entry->time;
       dispatched_.format = log_.format_at(entry->index);
       if (std::exchange(dispatched_.chain, entry->chain).era != entry->chain.era) {
-        std::vector<EraStart>& eras = dispatched_.eras;
-        if (eras.size() == CheckpointMeta::kMaxEras) eras.erase(eras.begin());
-        eras.push_back({entry->index, entry->chain.era, entry->term});
+        dispatched_.begin_era({entry->index, entry->chain.era, entry->term},
+                              end_of_era(log_, entry->index - 1));
       }
       if (!entry->ballots.empty()) {
         std::vector<Election>& elections = dispatched_.elections;

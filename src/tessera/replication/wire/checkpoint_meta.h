@@ -31,6 +31,15 @@ struct EraStart {
   Term term{};
 };
 
+// Part of the hash of each of an era's last entries. A leader that is restored with its memory logs
+// a few under its old era before it can notice, and only this tells them from those that were lost.
+struct EraEnd {
+  static constexpr size_t kMaxEntries = 256;
+
+  Index first{};
+  std::vector<uint16_t> hashes;
+};
+
 // What replication stores with a checkpoint, as its `meta`.
 struct CheckpointMeta {
   using Growable = void;
@@ -38,6 +47,7 @@ struct CheckpointMeta {
   static constexpr size_t kMaxEras = 4096;
   // One that has missed more than this cannot check the election that dropped its last entries.
   static constexpr size_t kMaxElections = 256;
+  static constexpr size_t kMaxEndHashes = 2048;
 
   Index index{};
   Term term{};
@@ -47,6 +57,9 @@ struct CheckpointMeta {
   std::vector<EraStart> eras;       // Ascending. Only a checkpoint has them.
   std::vector<Election> elections;  // The same.
   uint8_t format = kOldestFormat;   // The group's, after that entry.
+  std::vector<EraEnd> era_ends;     // Of the newest eras. Only a checkpoint has them.
+
+  void begin_era(EraStart start, EraEnd end_of_last);
 
   // Whether an entry with this chain certainly is not the one that this history has there.
   [[nodiscard]] bool excludes(Index at, Chain other) const;
