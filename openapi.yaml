@@ -1426,6 +1426,7 @@ components:
         address: {type: string}
         role: {type: string, enum: [leader, follower, candidate, learner, down]}
         ready: {type: boolean}
+        problem: {type: string, description: "What is wrong with its disk, state, key or clocks"}
         term: {type: integer}
         applied: {type: integer}
         run: {type: string, description: The counters start again when this changes}

@@ -9,7 +9,6 @@
 Sending the rewrite's errors to the background check was rejected, since an export or a restart of all would do the same harm. So was waiting hollow to rejoin in turn: members do not change without a majority of whole states.
 The cost is up to 2.5 s more before a rejoin in a group of five, and 5 s before the snapshot.
 
-**Still open.** A state that RocksDB cannot open does not say where the log begins, so that replica rejoins at once. If every replica is damaged, none has a snapshot to give.
+Two cases were left at first: [a state that cannot be opened](unopenable-state-costs-a-vote.md), and [damage on every replica](every-state-is-damaged.md).
 
 **Test.** `scenarios.readiness.a_majority_that_meets_damage_in_an_erasure_recovers` and `..._at_its_start_recovers`.
-Two are expected to fail: `scenarios.needed_votes.a_state_that_cannot_be_opened_keeps_a_needed_vote` and `scenarios.needed_votes.a_group_recovers_if_each_replica_has_another_payload_damaged`.

@@ -16,6 +16,26 @@ An outside tester (a model) found it in 0.3.0.
 
 The cost is that requests wait in the pool during a stall, and not in the log. The entries of its first 1 to 2 s still count, since the leader cannot know yet. When syncs begin to take 2 s, the first two commits come 6 s apart. Those are now outages, so `PassesInAGroupWhoseCommitsTakeSeconds` measures them and allows just that time.
 
-A group that commits while no client can reach it still ages its holds. It sees the same as when its clients are idle, and then holds must end, or abandoned seats would never come back. Clients owe it no sign of life: the command line exits after a hold.
+## Two faults of that rule
 
-**Test.** `sim.Seeds/HoldTime.StandsStillInAHangOfAnyLengthWhateverIsAskedMeanwhile` and `PassesInAShortHang`. `PassesWhileNoClientCanReachAGroupThatCommits` shows what is left.
+**A needless flag.** In one record of real processes, an event's holds stood still for 2.3 s. The event was pinned, and nothing but this rule flags a gap under 5 s. The record itself was not replayed.
+A short gap is right where it ends 5 s without a commit, since the leader goes on ordering for a while. But the rule also flagged a wait of 4.1 s in a busy group, whose last commit was no older than that. It now asks for 5 s since the last commit too.
+
+**A missing one.** Two outside testers (models) changed the leader in a hang of 5.5 s, and the hold lost all of it (`record-1-new-leader-forgets-a-hang-and-holds-end` and `operator-3`). The watch had died with the term.
+A new leader now measures its first gap from the last entry that it knows to be committed. That needs no memory of the hang, so it holds after a restart too.
+If that gap is an outage, it orders for only 0.8 s without a commit. With 4.1 s under each leader, slow syncs and a failover had aged holds by 8 s.
+
+The simulator's oracle had believed every flag. It now demands the wait or the old commit behind a short one. `ClockSteps` allows a hold only the true time between the two entries around a step or an outage, to 100 ms, so an election alone gives it nothing.
+
+## No rule can tell clients that are cut off from idle ones
+
+Take two runs. In both, A holds a seat, nothing more arrives, and after the hold's time B asks for that seat. In the first A has walked away, and in the second A's packets were dropped. The group receives the same bytes at the same times.
+It must give B the seat in the first run, so it does in the second.
+
+| Option | Verdict |
+|---|---|
+| Age holds only while some client is heard | No. In a quiet sale abandoned seats would never come back |
+| Have the holder's client send signs of life | No. Their absence looks the same in both runs, and the command line exits after a hold |
+| Let a late purchase say since when it has been trying | No. B may have the seat by then, and the feed has said `expired` |
+
+**Test.** `sim.Seeds/HoldTime.StandsStillInAHangOfAnyLengthWhateverIsAskedMeanwhile`, `StandsStillInAHangThatANewLeaderEnds`, `PassesInAHangOfJustUnder5s` and `PassesInFullWhileNoCommitTakes5s`. `PassesWhileNoClientCanReachAGroupThatCommits` shows what is left.

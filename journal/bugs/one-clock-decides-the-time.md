@@ -10,6 +10,11 @@ An outside tester (a model) found it in 0.3.0.
 
 The cost: a bare majority, or four replicas split two against two, waits for the operator if all have restarted and some clocks are far behind. Before, it waited only for clocks that were ahead or a little behind. A lone survivor no longer outvotes restarted peers.
 
-Two machines that were frozen alike still mislead a third that has restarted. They look exactly like two right machines beside one that booted with a wrong clock. Demanding three reckonings would stop the sale after that ordinary reboot, which `WrongClocks.DecideNothingWhicheverAreDown` forbids.
+Two machines that were frozen alike still misled a third that had restarted. They look exactly like two right machines beside one that restarted with a wrong clock, so demanding three reckonings would stop every sale after that ordinary restart.
+From format 5 the group goes on, but with [a doubt](two-clocks-against-two.md) that reaches to the restarted replica's clock. It lasts until that replica has seen a quorum's clocks agree.
+The cost: if that clock is the wrong one, sales that open or close within its error wait until it is set or another replica starts.
 
-**Test.** `sim.Seeds/WrongClocks.ThatTheLogHadFollowedDecideNothingAfterARestart`, `protocol.Clocks.AMachineThatWasFrozenForAFewSecondsDoesNotVouchForItself` and `NoLoneReckoningDecides`. `TwoMachinesThatWereFrozenAlikeMisleadAThirdThatHasRestarted` shows what is left.
+The first attempt failed on real processes. For a second after waking, the frozen machines still counted the last statuses of the dead, which outvoted the restarted one. Only replicas that are alive now bound the doubt.
+What is left is the three heartbeats in which a leader that wakes has heard nobody. Closing that would put a round trip before every entry.
+
+**Test.** `sim.Seeds/WrongClocks.ThatTheLogHadFollowedDecideNothingAfterARestart`, `protocol.Clocks.AMachineThatWasFrozenForAFewSecondsDoesNotVouchForItself`, `NoLoneReckoningDecides` and `TwoMachinesThatWereFrozenAlike...`, and `scenarios.wrong_clocks.two_that_were_frozen_alike_sell_nothing_after_the_close`.

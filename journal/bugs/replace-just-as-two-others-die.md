@@ -6,6 +6,9 @@ An outside tester (a model) found this.
 
 **Cause.** `Leader::may_change` counts a peer as alive for three heartbeats. The removal leaves four voters, of which two run.
 
-**Fix.** None: this is open. A fresher check would only narrow the gap, since the two may as well die just after it. It needs a removal that waits for the successor. Start the dead replicas again.
+**Fix.** The leader notes the request, and empties the place only once a quorum of the others has sent a status since. So `replace` never takes a vote that the group needs when it begins. It takes up to a heartbeat longer.
 
-**Test.** `scenarios.needed_votes.replace_keeps_a_live_vote_when_two_others_have_just_died`, which is expected to fail. Its slow heartbeats widen the gap.
+Two that die after that still stop the group, as any three absent replicas do. A removal that waits for the successor was rejected. The runbook starts the successor only after `replace`, and a leader streams to one machine for each place.
+A place must also be emptied before it is filled, or two quorums need not meet, so a gap would remain.
+
+**Test.** `scenarios.needed_votes.replace_keeps_a_live_vote_when_two_others_have_just_died` and `protocol.Consensus.EmptiesNoPlaceUntilAQuorumOfTheOthersHasBeenHeardAnew`.

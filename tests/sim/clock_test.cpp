@@ -35,11 +35,14 @@ class ClockSteps : public Scenario {
     world->oracle().expect_clocks_off(48h);
     hold_ = std::get<api::Held>(result_of(hold_the_seats())).hold;
     earliest_ = latest_ = world->now() + 15min;
+    checked_ = world->oracle().applied();
+    ended_ = earliest_;
   }
   // The time since the last entry is lost with the step.
   void set_clocks(const World::Places& places, Duration error) {
     for (const ReplicaId id : places) node(id).set_clock_error(error);
     latest_ += 1s;
+    steps_.push_back(world->now());
   }
   // The group cannot serve for so long, and then needs an election.
   void stay_out(Duration time) {
@@ -65,6 +68,7 @@ class ClockSteps : public Scenario {
     if (out_ > 5s) earliest_ += gap > 5s ? out_ : out_ - std::clamp<Duration>(gap + 1s, 0s, 5s);
     EXPECT_GT((ends - earliest_) / 1ms, -500);
     EXPECT_LT((ends - latest_) / 1ms, 500);
+    expect_no_other_gain(read.stamp, std::get<api::HoldInfo>(result).deadline);
     ahead_ = std::max(ahead, Duration{});
     earliest_ = std::max(earliest_, ends);
     latest_ = ends + ahead_;
@@ -78,6 +82,40 @@ class ClockSteps : public Scenario {
   Instant latest_;
 
  private:
+  // `latest_` allows for the longest that a fault may take. This allows only what it did take: the
+  // true time between two entries with a step between them, or in an outage. So an election alone
+  // gives a hold nothing.
+  void expect_no_other_gain(Stamp stamp, UnixMs deadline) {
+    const Oracle& oracle = world->oracle();
+    const Index read{stamp.position >> 16};
+    Instant latest = ended_ + ahead_;
+    Instant from = oracle.created(checked_);
+    // Nothing had committed for 5 s, and that was still so after the earlier entry.
+    const auto stalled = [&](Instant to) {
+      for (Index at = checked_; at < read; ++at) {
+        const Instant outage = oracle.first_applied(at) + 5s;
+        if (outage <= to && oracle.first_applied(at + 1) >= std::max(outage, from)) return true;
+      }
+      return false;
+    };
+    for (Index at = checked_ + 1; at <= read; ++at) {
+      const Instant to = oracle.created(at);
+      if (oracle.time_of(at) == oracle.time_of(at - 1) && at < read) continue;
+      const auto is_between = [&](Instant step) { return step + kNoticed >= from && step <= to; };
+      if (to > from + 5s || stalled(to) || std::ranges::any_of(steps_, is_between))
+        latest += to - from;
+      from = to;
+    }
+    checked_ = read;
+    ended_ = oracle.created(read) + static_cast<int64_t>(deadline - stamp.time) * 1ms;
+    EXPECT_LT((ended_ - latest) / 1ms, 100);
+  }
+
+  static constexpr Duration kNoticed = 100ms;  // A step, from the peers' statuses.
+
+  std::vector<Instant> steps_;
+  Index checked_{};
+  Instant ended_;
   // At the last check, and since.
   Duration error_{};
   Duration ahead_{};
@@ -585,6 +623,18 @@ TEST_P(HoldTime, PassesInAGroupWhoseCommitsTakeSeconds) {
   expect_its_time_left(0s);
 }
 
+TEST_P(HoldTime, PassesInFullWhileNoCommitTakes5s) {
+  hold();
+  for (const Duration sync : {500ms, 1000ms, 1500ms}) {
+    for (const ReplicaId id : world->all())
+      node(id).paces().least_sync = node(id).paces().most_sync = sync;
+    wait(30s);
+  }
+  world->heal();
+  wait(10s);
+  expect_its_time_left(0s);
+}
+
 TEST_P(HoldTime, StandsStillWhileAMajoritysDisksHang) {
   hold();
   for (const ReplicaId id : {c, d, e}) node(id).paces().log.hung = true;
@@ -616,6 +666,25 @@ TEST_P(HoldTime, StandsStillInAHangOfAnyLengthWhateverIsAskedMeanwhile) {
   }
 }
 
+TEST_P(HoldTime, StandsStillInAHangThatANewLeaderEnds) {
+  hold();
+  load(100);
+  for (const bool hands_over : {false, true}) {
+    steer_to(a);
+    wait(1s);
+    expect_its_time_left(0s);
+    for (const ReplicaId id : {c, d, e}) node(id).paces().log.hung = true;
+    earliest_ -= 1s;  // As above.
+    stay_out(2s);
+    hands_over ? node(a).tell([&](replica::Replica& replica) { replica.hand_over(b); })
+               : node(a).kill();
+    stay_out(3200ms);
+    world->heal();
+    await_all_ready();
+    expect_its_time_left(0s);
+  }
+}
+
 TEST_P(HoldTime, PassesInAShortHang) {
   hold();
   load(100);
@@ -623,6 +692,29 @@ TEST_P(HoldTime, PassesInAShortHang) {
   wait(3s);
   world->heal();
   wait(2s);
+  expect_its_time_left(0s);
+}
+
+TEST_P(HoldTime, PassesInAHangOfJustUnder5s) {
+  hold();
+  load(100);
+  wait(1s);
+  for (const ReplicaId id : {c, d, e}) node(id).paces().log.hung = true;
+  wait(4600ms);
+  world->heal();
+  wait(2s);
+  expect_its_time_left(0s);
+}
+
+TEST_P(HoldTime, PassesInAnElection) {
+  hold();
+  for (int round = 0; round < 3; ++round) {
+    const ReplicaId leader = leader_among(world->all());
+    node(leader).kill();
+    leader_among(world->all_but({leader}));
+    node(leader).start();
+    await_all_ready();
+  }
   expect_its_time_left(0s);
 }
 

@@ -11,6 +11,13 @@ class WrongClocks : public Scenario {
   void revive(const World::Places& places) {
     for (const ReplicaId id : places) node(id).start();
   }
+  // Four return, and two of them have this error.
+  void cut_the_power(Duration error) {
+    for (const ReplicaId id : world->all()) node(id).reboot();
+    for (const ReplicaId id : {a, b}) node(id).set_clock_error(error);
+    wait(10ms);
+    revive({a, b, c, d});
+  }
   void expect_the_right_time() {
     leader_among(world->all());
     const Attempt& read = send(api::ReadAvailability{});
@@ -139,17 +146,57 @@ TEST_P(WrongClocks, ThatTheLogHadFollowedDecideNothingAfterARestart) {
   }
 }
 
-// A known issue, so this asserts the wait. Either pair may be the wrong one.
-TEST_P(WrongClocks, TwoOfFourStopTheSaleAfterAPowerCutUntilOneIsSet) {
+TEST_P(WrongClocks, ThatOnlyTheLeaderCannotTellApartMakeItHandOver) {
   start();
-  for (const ReplicaId id : world->all()) node(id).reboot();
-  for (const ReplicaId id : {a, b}) node(id).set_clock_error(-2s);
-  wait(10ms);
-  revive({a, b, c, d});
+  cut_the_power(-1min);
+  const ReplicaId leader = leader_among({a, b, c, d});
+  world->partition({leader}, {e});
+  node(e).start();
+  expect_the_right_time();
+}
+
+TEST_P(WrongClocks, TwoOfFourThatAreFarOffStopTheSaleAndEachSaysSo) {
+  start();
+  cut_the_power(-1min);
   const Attempt& read = expect_no_answer_from({a, b, c, d});
+  wait(500ms);
+  for (const ReplicaId id : {a, b, c, d}) {
+    EXPECT_FALSE(report(id).ready);
+    EXPECT_TRUE(report(id).hang.starts_with("its group cannot tell the time")) << report(id).hang;
+  }
   node(a).set_clock_error(0s);
   result_of(read);
   EXPECT_NEAR(read.stamp.time, true_time(world->now()), 1000);
+  until("readiness", [&] { return report(c).ready && report(c).hang.empty(); });
+}
+
+TEST_P(WrongClocks, TwoOfFourThatAreSecondsOffNeitherStopTheSaleNorAgeAHold) {
+  start();
+  const api::HoldId hold = std::get<api::Held>(result_of(hold_the_seats())).hold;
+  const auto ends = [&] {
+    const Attempt& read = send(api::ReadHold{hold});
+    const UnixMs deadline = std::get<api::HoldInfo>(result_of(read)).deadline;
+    EXPECT_LE(read.stamp.time, true_time(world->now()) + 100);
+    return true_time(world->now()) + deadline - read.stamp.time;
+  };
+  for (const Duration error : {-2000ms, 1500ms, -4500ms, 4500ms}) {
+    SCOPED_TRACE(error / 1ms);
+    const UnixMs before = ends();
+    cut_the_power(error);
+    leader_among({a, b, c, d});
+    wait(6s);
+    const UnixMs split = ends();
+    EXPECT_GT(split + 100, before);
+    EXPECT_TRUE(report(c).ready);
+    EXPECT_NEAR(report(c).time_doubt_ms, std::chrono::abs(error) / 1ms, 100);
+    // Whoever leads knows that the log has gone by the earlier clocks.
+    const ReplicaId leader = leader_among({a, b, c, d});
+    kill({leader});
+    for (const ReplicaId id : {a, b}) node(id).set_clock_error(0s);
+    revive({leader, e});
+    await_all_ready();
+    EXPECT_GT(ends() + 100, split);
+  }
 }
 
 }  // namespace

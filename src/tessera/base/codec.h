@@ -11,7 +11,8 @@
 //   structs marked Growable     a count of bytes, then as above
 //
 // A Growable struct may gain fields at its end in any release. A reader skips those that it does
-// not know, and leaves those that were not sent at their defaults.
+// not know, and leaves those that were not sent at their defaults. If it names how many it had in
+// kFirstFields, the added ones take no bytes while they are zero.
 //
 // A variant's alternative that is already stored without a count of bytes can still gain fields, if
 // it names how many it had in kFirstFields. While the added ones are all zero or empty, its bytes
@@ -121,6 +122,23 @@ class Writer {
     return at;
   }
 
+  template <codec::Extended T>
+  static size_t fields_in_use(const T& value) {
+    size_t fields = T::kFirstFields;
+    boost::pfr::for_each_field(value, [&]<class Field>(const Field& field, auto place) {
+      if constexpr (place >= T::kFirstFields) fields = field == Field{} ? fields : place + 1;
+    });
+    return fields;
+  }
+
+  template <codec::Extended T>
+  uint8_t* put_fields(uint8_t* at, const T& value, size_t fields) {
+    boost::pfr::for_each_field(value, [&](const auto& field, auto place) {
+      if (place < T::kFirstFields || place < fields) at = this->put_one(at, field);
+    });
+    return at;
+  }
+
   template <class T>
   uint8_t* put_one(uint8_t* at, const T& value) {
     if constexpr (codec::Growable<T>) {
@@ -141,17 +159,11 @@ class Writer {
   template <class T>
   uint8_t* put_one(uint8_t* at, const codec::Alternative<T>& held) {
     if constexpr (codec::Extended<T>) {
-      size_t fields = T::kFirstFields;
-      boost::pfr::for_each_field(held.value, [&]<class Field>(const Field& field, auto place) {
-        if constexpr (place >= T::kFirstFields) fields = field == Field{} ? fields : place + 1;
-      });
+      const size_t fields = fields_in_use(held.value);
       const auto added = static_cast<uint8_t>(fields - T::kFirstFields);
       at = put_one(at, static_cast<uint8_t>(held.tag | (added > 0 ? codec::kExtendedTag : 0)));
       if (added > 0) at = put_one(at, added);
-      boost::pfr::for_each_field(held.value, [&](const auto& field, auto place) {
-        if (place < T::kFirstFields || place < fields) at = this->put_one(at, field);
-      });
-      return at;
+      return put_fields(at, held.value, fields);
     } else {
       return put_one(put_one(at, held.tag), held.value);
     }
@@ -182,6 +194,8 @@ class Writer {
             return this->put_one(at, codec::Alternative<Held>{tag, held});
           },
           value);
+    } else if constexpr (codec::Growable<T> && codec::Extended<T>) {
+      at = put_fields(at, value, fields_in_use(value));
     } else if constexpr (!std::is_empty_v<T>) {
       boost::pfr::for_each_field(value, [&](const auto& field) { at = this->put_one(at, field); });
     }

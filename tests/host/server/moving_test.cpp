@@ -29,7 +29,7 @@ TEST(Moving, AVisitThatOutlastsTheLeadIsNotLeftLying) {
   storage::DataDirectory directory(disk, directory_options(options));
   StatusBoard board;
   const Host host{options, whereabouts, disk, directory, board};
-  Recovered recovered = recover(directory, options, {});
+  Recovered recovered = recover(directory, options);
   net::Mailbox home;
   ThreadedMachine machine(recovered.backend, {std::move(recovered.service), recovered.checkpoint},
                           home);

@@ -51,6 +51,26 @@ TEST_F(Consensus, ChangesNoMemberOnTheWordOfAReplicaOnProbation) {
   EXPECT_TRUE(leader.replace(4, "9"));
 }
 
+TEST_F(Consensus, EmptiesNoPlaceUntilAQuorumOfTheOthersHasBeenHeardAnew) {
+  node.observe_term(Term{1});
+  consensus::Parts parts{context, roster, post, log, [](const auto&) {}};
+  consensus::Leader leader(parts, 0us, {});
+  context.commit = log.last();
+  log.raise_solid(log.last());
+  const auto keeps_its_vote_after = [&](std::initializer_list<ReplicaId> heard) {
+    for (const ReplicaId id : heard) hear(id, {.readiness = Readiness::kReady});
+    std::ignore = leader.poll();
+    return context.membership.votes(4, Incarnation::kFounder);
+  };
+  ASSERT_TRUE(keeps_its_vote_after({0, 1, 2, 3, 4}));
+  context.now += 1ms;
+  ASSERT_TRUE(leader.replace(4, "9"));
+  EXPECT_FALSE(leader.replace(3, "8"));
+  context.now += 1ms;
+  EXPECT_TRUE(keeps_its_vote_after({0, 1, 4}));
+  EXPECT_FALSE(keeps_its_vote_after({2}));
+}
+
 // A leader that is restored with its memory sees the same.
 TEST_F(Consensus, BeginsAnEraWhenAPeersStatusDoesNotFollowOnFromItsLast) {
   node.observe_term(Term{1});
@@ -205,15 +225,20 @@ TEST(Clocks, NoLoneReckoningDecides) {
   EXPECT_EQ(time_with(kRight, kRight, kFrozen), kRight);
 }
 
-// A known issue, so this asserts the wrong time. They look just like two right machines, beside one
-// that has booted with a wrong clock.
-TEST(Clocks, TwoMachinesThatWereFrozenAlikeMisleadAThirdThatHasRestarted) {
+// They look just like two right machines, beside one that has restarted with a wrong clock.
+TEST(Clocks, TwoMachinesThatWereFrozenAlikeLeaveTheTimeInDoubtBesideOneThatHasRestarted) {
   constexpr UnixMs kFrozen = 10'000'000;
-  peers::Clocks clocks(3, std::nullopt);
-  clocks.add(kFrozen, kFrozen);
-  clocks.add(kFrozen, kFrozen);
-  clocks.add(kFrozen + 14'000, std::nullopt);
-  EXPECT_EQ(clocks.time(), kFrozen);
+  const auto doubt_beside = [&](std::optional<UnixMs> reckoned, bool borrowed) {
+    peers::Clocks clocks(3, kFrozen);
+    clocks.add(kFrozen, kFrozen);
+    clocks.add(kFrozen, kFrozen);
+    clocks.add(kFrozen + 14'000, reckoned, borrowed);
+    EXPECT_EQ(clocks.reading().value().time, kFrozen);
+    return clocks.reading().value().doubt_ms;
+  };
+  EXPECT_EQ(doubt_beside(std::nullopt, false), 14'000);
+  EXPECT_EQ(doubt_beside(kFrozen, true), 14'000);
+  EXPECT_EQ(doubt_beside(kFrozen, false), 0);  // By its own reckoning, its clock has leapt.
 }
 
 TEST_F(Consensus, OneWrongClockDoesNotMoveLogTime) {

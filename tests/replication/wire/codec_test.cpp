@@ -55,6 +55,7 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.appended = status.applied = status.replied = status.resend_from = status.keep_after = kFar;
   status.probes_against.fill(UINT32_MAX);
   status.last_era = UINT64_MAX;
+  status.sale_key = UINT16_MAX;
   status.spilled = 2'000'000;
   status.readiness = Readiness::kReady;
   status.logged.assign(wire::Status::kMaxLogged, {kFar, kLate, UINT64_MAX});
@@ -84,6 +85,14 @@ TEST(Codec, TheLargestHeadOfAParcelFitsItsRoom) {
                                 .probe_gap_ms = UINT16_MAX,
                                 .relay_wait_ms = UINT16_MAX};
   EXPECT_LE(encode(wire::ToClient{feedback, {}, piece}).size(), wire::kMaxParcelHeadBytes);
+}
+
+TEST(Codec, AnEntrysDoubtTakesNoRoomUnlessItHasOne) {
+  const Bytes sure = encode(wire::Entry{});
+  const Bytes unsure = encode(wire::Entry{.doubt_ms = 100});
+  EXPECT_EQ(unsure.size(), sure.size() + 1);
+  EXPECT_EQ(decode<wire::Entry>(sure).value().doubt_ms, 0);
+  EXPECT_EQ(decode<wire::Entry>(unsure).value().doubt_ms, 100);
 }
 
 TEST(Codec, TheLargestChangeOfMembersFitsTheSmallestDatagram) {

@@ -163,14 +163,14 @@ void FakeMachine::install(Snapshot snapshot, std::function<void(bool)> done) {
 }
 
 void FakeMachine::begin_entry(const EntryStart& entry) {
-  const auto [index, time, stepped, format] = entry;
+  const Index index = entry.index;
   require(index == applied_ + 1, "agreement: replica {} applies {} after {}", life_.id,
           number(index), number(applied_));
   if (number(applied_) % kStateCheckEvery == 0) {
     oracle_.reached_state(applied_, state_->state_digest());
   }
   applied_ = index;
-  oracle_.applied_entry(life_, index, time);
+  oracle_.applied_entry(life_, entry);
   state_->begin_entry(entry);
 }
 

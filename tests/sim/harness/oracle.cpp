@@ -9,12 +9,15 @@ namespace tessera::sim {
 namespace {
 // Far more than honest clocks differ by, and far less than a hold lasts.
 constexpr UnixMs kLogTimeSlackMs = 5000;
+// In an idle group, an outage may begin a second before any entry waits.
+constexpr Duration kLeastStall = 4s;
 
 Index index_of(Position position) { return Index{position >> 16}; }
 }  // namespace
 
 Oracle::Receipt Oracle::logged(Life life, RecordKind kind, Index index, ByteView record) {
   if (kind == RecordKind::kRestart && !record.empty()) skipped(life, decode_meta(record).value());
+  if (kind == RecordKind::kVote) solid_[life] = index;
   if (kind != RecordKind::kEntry && kind != RecordKind::kPayload) return {};
   const RecordContents& contents = records_.inspect(kind, record);
 
@@ -90,18 +93,25 @@ void Oracle::role_changed(Life life, Role role, Term term) {
   if (role != Role::kLeader || divergence_) return;
   require(leaders_.emplace(term, life).second, "one leader: term {} has a second",
           static_cast<uint64_t>(term));
+  solid_at_start_[term] = solid_[life];
 }
 
 void Oracle::diverged(Life life, std::string_view reason) const {
   require(divergence_, "agreement: replica {} stops, because {}", life.id, reason);
 }
 
-void Oracle::applied_entry(Life life, Index index, UnixMs time) {
+void Oracle::applied_entry(Life life, const EntryStart& entry) {
   if (divergence_) return;
+  const Index index = entry.index;
+  const UnixMs time = entry.time;
   Slot& slot = slots_[index];
   const auto logged = slot.newest_logged.find(life);
   require(logged != slot.newest_logged.end(), "agreement: replica {} applies {} without logging it",
           life.id, number(index));
+  if (const auto leader = leaders_.find(logged->second);
+      leader != leaders_.end() && leader->second == life) {
+    slot.leader_applied = std::min(slot.leader_applied, scheduler_.now());
+  }
   if (slot.committed) {
     require(*slot.committed == logged->second && slot.time == time,
             "agreement: replica {} applies another entry at {}", life.id, number(index));
@@ -111,7 +121,39 @@ void Oracle::applied_entry(Life life, Index index, UnixMs time) {
   applied_ = index;
   slot.committed = logged->second;
   slot.time = time;
+  slot.doubt_ms = entry.doubt_ms;
+  slot.stepped = entry.stepped;
+  slot.first_applied = scheduler_.now();
   check_log_time(index, slot);
+  if (entry.stepped && number(index) > 1) check_flag(index, slot);
+}
+
+Instant Oracle::created(Index index) const {
+  const Slot& slot = slots_.at(index);
+  return slot.versions.at(*slot.committed).created;
+}
+
+// Holds stand still for a short gap only as a doubt about the time shrinks, if an entry of this
+// leader's has waited for seconds since its last flag, or if it had known no recent commit when it
+// first told the time.
+void Oracle::check_flag(Index index, const Slot& slot) const {
+  const Slot& last = slots_.at(index - 1);
+  if (slot.time > last.time + kLongestGapMs || slot.doubt_ms < last.doubt_ms) return;
+  Index at = index - 1;
+  for (; at > Index{} && slots_.at(at).committed == slot.committed; at = at - 1) {
+    const Slot& earlier = slots_.at(at);
+    if (std::min(earlier.leader_applied, created(index)) - created(at) > kLeastStall) return;
+    if (earlier.stepped) break;
+  }
+  const bool is_first = at == Index{} || (slots_.at(at).committed != slot.committed &&
+                                          slots_.at(at).time >= last.time);
+  UnixMs oldest = last.time;
+  for (at = solid_at_start_.at(*slot.committed); is_first && at < index; ++at) {
+    oldest = std::min(oldest, at == Index{} ? 0 : slots_.at(at).time);
+  }
+  require(slot.time > oldest + kLongestGapMs,
+          "log time: entry {} lets no hold age for {} ms, though commits had not stopped",
+          number(index), slot.time - last.time);
 }
 
 void Oracle::check_log_time(Index index, const Slot& slot) const {

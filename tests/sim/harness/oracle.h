@@ -8,8 +8,12 @@
 #include "sim/harness/scheduler.h"
 #include "sim/harness/workload.h"
 #include "tessera/replication/ports/observer.h"
+#include "tessera/replication/ports/service.h"
 
 namespace tessera::sim {
+
+// A longer gap in the log is an outage, as docs/inventory.md has it.
+constexpr UnixMs kLongestGapMs = 5'000;
 
 // One life of one replica's disk.
 struct Life {
@@ -41,7 +45,7 @@ class Oracle {
   void sent(Life life, const Packet& packet) const;
   void role_changed(Life life, Role role, Term term);
 
-  void applied_entry(Life life, Index index, UnixMs time);
+  void applied_entry(Life life, const EntryStart& entry);
   void applied_write(const Request& request, Stamp stamp, const Answer& answer);
   void reached_state(Index index, Checksum state);
   void reached_format(Index index, uint8_t format);
@@ -63,6 +67,11 @@ class Oracle {
   void expect_clocks_off(Duration error) { clock_error_ms_ = milliseconds(error); }
 
   [[nodiscard]] Index applied() const { return applied_; }
+  // When its leader made that entry, which has been applied.
+  [[nodiscard]] Instant created(Index index) const;
+  [[nodiscard]] UnixMs time_of(Index index) const { return slots_.at(index).time; }
+  // When any replica first applied it.
+  [[nodiscard]] Instant first_applied(Index index) const { return slots_.at(index).first_applied; }
 
  private:
   struct Copy {
@@ -79,6 +88,10 @@ class Oracle {
     std::map<Life, Term> newest_logged;
     std::optional<Term> committed;
     UnixMs time = 0;
+    uint32_t doubt_ms = 0;
+    bool stepped = false;
+    Instant first_applied = kNever;
+    Instant leader_applied = kNever;
     std::optional<Checksum> state;
   };
   using WriteKey = std::tuple<uint64_t, RequestId, Digest>;
@@ -87,6 +100,7 @@ class Oracle {
   void skipped(Life life, const CheckpointMeta& point);
   [[nodiscard]] Index checkpointed_to(Life life) const;
   void check_log_time(Index index, const Slot& slot) const;
+  void check_flag(Index index, const Slot& slot) const;
   [[nodiscard]] size_t holders(Index index, Digest payload, Instant when) const;
 
   Scheduler& scheduler_;
@@ -97,6 +111,8 @@ class Oracle {
   Index furthest_skip_{};
   std::set<Life> admitted_;
   std::map<Term, Life> leaders_;
+  std::map<Life, Index> solid_;           // By its newest vote record.
+  std::map<Term, Index> solid_at_start_;  // Its leader's.
   std::map<Position, Checksum> outcomes_;
   std::map<WriteKey, std::vector<Index>> orderings_;
   RecordReader records_;

@@ -1,5 +1,6 @@
 #include "sim/harness/tickets.h"
 
+#include "sim/harness/oracle.h"
 #include "sim/harness/violation.h"
 #include "tessera/base/codec.h"
 #include "tessera/tickets/api/result.h"
@@ -15,8 +16,6 @@ constexpr uint32_t kSeatsPerRow = 12;
 constexpr uint32_t kSeats = kSections * kRows * kSeatsPerRow;
 static_assert(kSeats == Tickets::kSpareSeat);
 constexpr uint32_t kBuyers = 60;
-// As docs/inventory.md has it.
-constexpr UnixMs kLongestGapMs = 5'000;
 
 class TicketMachine final : public StateMachine {
  public:

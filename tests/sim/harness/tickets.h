@@ -37,8 +37,8 @@ class Tickets final : public Workload {
   // The same as verify, for several groups.
   static void verify(const History& history, std::vector<api::Standstill> standstills,
                      std::vector<api::Arrival> arrivals);
-  // The gaps and the steps back in this group's log, by its times. Only for a shorter gap does it
-  // believe the leader, which alone knows how long nothing committed.
+  // The gaps and the steps back in this group's log, by its times. For a shorter gap it goes by
+  // the leader's flag, which the oracle checks.
   [[nodiscard]] std::vector<api::Standstill> standstills() const;
 
  private:

@@ -57,15 +57,18 @@ void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
     row.warnings.push_back(
         fmt::format("its log's time is {} ahead of this machine's clock", span_of(ahead)));
   }
-  if (report.awaited != 0) {
-    row.warnings.push_back(admin::describe_wait(row.target.group, row.target.replica, report));
-  }
   if (report.in_doubt) {
     row.warnings.emplace_back(
         "its state differs from a peer's, and too few others run to show which is right. Start "
         "them, or else restart both of these");
   }
   if (!report.hang.empty()) row.warnings.push_back(report.hang);
+  if (report.time_doubt_ms > 0) {
+    row.warnings.push_back(fmt::format(
+        "the clocks that it hears are {} apart, so a sale that opens or closes within that time "
+        "waits. Set them, or start another replica",
+        span_of(static_cast<int64_t>(report.time_doubt_ms))));
+  }
   if (report.headway.losing_ground) {
     row.warnings.emplace_back(
         "it is losing ground: its link, disk or processor, or its source's, is too slow for this "
@@ -79,6 +82,27 @@ void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
   std::ranges::copy(status.load.stalls, std::back_inserter(row.warnings));
   if (!status.file_problem.empty()) {
     row.warnings.push_back("it keeps to its earlier cluster file: " + status.file_problem);
+  }
+}
+
+// A replica with another replica key hears nobody, and would only say that it waits for them.
+void warn_of_waits(std::vector<Row>& rows) {
+  for (Row& row : rows) {
+    if (!row.status.value) continue;
+    const admin::Status& status = *row.status.value;
+    int margin = 0;  // Those that share its key, less the others.
+    for (const Row& other : rows) {
+      const uint16_t key = other.status.value ? other.status.value->replica_key : 0;
+      if (other.target.group == row.target.group && key != 0)
+        margin += key == status.replica_key ? 1 : -1;
+    }
+    if (status.replica_key != 0 && margin <= 0) {
+      row.warnings.emplace_back(
+          "its replica.key is not the one that most of its group has, so it does not hear them");
+    } else if (status.report.awaited != 0) {
+      row.warnings.push_back(
+          admin::describe_wait(row.target.group, row.target.replica, status.report));
+    }
   }
 }
 
@@ -187,6 +211,7 @@ std::vector<Row> survey(const ClusterFlags& flags) {
     }
     rows.push_back(std::move(row));
   }
+  warn_of_waits(rows);
   warn_of_left_names(rows);
   warn_of_withdrawn_votes(rows);
   warn_of_old_releases(rows);

@@ -14,6 +14,9 @@ void write_status(json::Object& out, const admin::Status& status) {
   const replica::Report& report = status.report;
   out["role"] = admin::name_of(report.role);
   out["ready"] = report.ready;
+  for (const std::string* cause : {&status.damage, &report.hang, &report.diverged}) {
+    if (!cause->empty()) out["problem"] = *cause;
+  }
   out["term"] = static_cast<uint64_t>(report.term);
   out["applied"] = number(report.applied);
   out["run"] = fmt::format("{:016x}{:016x}", status.run.high, status.run.low);

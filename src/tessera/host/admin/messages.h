@@ -64,7 +64,8 @@ struct Status {
   std::string file_problem;             // Why it has not taken its cluster file as that now stands.
   api::GroupLoad load;
   SetAside set_aside = SetAside::kNone;
-  std::string damage;  // To its state. It rejoins once the others are all ready.
+  std::string damage;        // To its state. It rejoins once the others are all ready.
+  uint16_t replica_key = 0;  // Its config::tag_of, or 0 if it does not say.
 };
 
 struct StateDigest {

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include "tessera/base/codec.h"
+#include "tessera/base/digest.h"
 #include "tessera/host/config/error.h"
 #include "tessera/host/config/text_file.h"
 #include "tessera/host/os/random.h"
@@ -47,6 +49,10 @@ void load_secret(const fs::path& folder, const KeyFile& file, Keys& keys) {
 Bytes Keys::service_secret() const {
   if (!service) return {};
   return inherited ? secret_with(*service, *inherited) : copy_of(*service);
+}
+
+uint16_t tag_of(const std::optional<Secret>& key) {
+  return key ? 1 + digest_of(encode(std::string_view("key tag"), *key)).words[0] % UINT16_MAX : 0;
 }
 
 Uid random_uid() { return {os::draw(), os::draw()}; }

@@ -30,6 +30,9 @@ struct Keys {
   [[nodiscard]] Bytes service_secret() const;
 };
 
+// Tells two keys apart, and gives neither away. It is 0 only for none.
+uint16_t tag_of(const std::optional<Secret>& key);
+
 Uid random_uid();
 Keys generate_keys();
 

@@ -42,12 +42,17 @@ std::set<uint64_t> generations_in(const fs::path& directory) {
 
 class RocksBackend final : public Backend {
  public:
-  RocksBackend(const fs::path& directory, const RocksOptions& options)
+  RocksBackend(const fs::path& directory, const RocksOptions& options, bool opens)
       : of_a_replica_(options.of_a_replica), directory_(fs::absolute(directory)) {
     if (fs::create_directories(directory_)) sync_path(directory_ / "..");
     keep_private(directory_);
     tuning_ = std::make_shared<Tuning>(directory_, options);
     const std::set<uint64_t> generations = generations_in(directory_);
+    if (!opens) {
+      generation_ = generations.empty() ? 0 : *generations.rbegin();
+      fs::remove_all(staged());
+      return;
+    }
     if (generations.empty()) {
       fs::remove_all(staged());
       Database::create(staged(), *tuning_);
@@ -170,7 +175,7 @@ class RocksBackend final : public Backend {
  private:
   std::unique_ptr<const FrozenFiles> freeze() {
     const std::lock_guard lock(database_mutex_);
-    return database_->freeze();
+    return database_ ? database_->freeze() : nullptr;
   }
 
   [[nodiscard]] fs::path staged() const { return directory_ / "staged"; }
@@ -217,10 +222,15 @@ class RocksBackend final : public Backend {
   void promote_staged() {
     keep_private(staged());
     sync_path(staged());
+    const fs::path old = path_of(generation_);
     if (++generation_ == kRestoredGeneration && of_a_replica_) ++generation_;
     fs::rename(staged(), path_of(generation_));
     sync_path(directory_);
-    if (database_) database_->remove_when_closed();
+    if (database_) {
+      database_->remove_when_closed();
+    } else {
+      fs::remove_all(old);
+    }
     database_ = std::make_shared<Database>(path_of(generation_), tuning_);
   }
 
@@ -281,13 +291,19 @@ void move_from_where_a_restore_puts_it(const fs::path& directory) {
 
 std::shared_ptr<Backend> open_rocks_backend(const fs::path& directory, const RocksOptions& options,
                                             const BackendReader& meanwhile) {
-  const auto backend =
-      reporting_disk_errors([&] { return std::make_shared<RocksBackend>(directory, options); });
+  const auto backend = reporting_disk_errors(
+      [&] { return std::make_shared<RocksBackend>(directory, options, /*opens=*/true); });
   std::future<bool> verified =
       std::async(std::launch::async, [&] { return backend->verify_first(); });
   if (meanwhile) meanwhile(backend);
   reporting_disk_errors([&] { backend->resume(verified.get()); });
   return backend;
+}
+
+std::shared_ptr<Backend> rocks_backend_to_replace(const fs::path& directory,
+                                                  const RocksOptions& options) {
+  return reporting_disk_errors(
+      [&] { return std::make_shared<RocksBackend>(directory, options, /*opens=*/false); });
 }
 
 }  // namespace tessera::state

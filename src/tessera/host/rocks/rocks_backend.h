@@ -39,5 +39,9 @@ using BackendReader = std::function<void(const std::shared_ptr<Backend>&)>;
 std::shared_ptr<Backend> open_rocks_backend(const std::filesystem::path& directory,
                                             const RocksOptions& options = {},
                                             const BackendReader& meanwhile = {});
+// Leaves a damaged state unopened. Until an install has replaced it, only the calls that stage and
+// install may be used.
+std::shared_ptr<Backend> rocks_backend_to_replace(const std::filesystem::path& directory,
+                                                  const RocksOptions& options);
 
 }  // namespace tessera::state

@@ -53,7 +53,9 @@ void Scrubber::pass(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     uint64_t bytes = kScrubStepBytes;
     try {
-      bytes = scrub_some(*newest_(), left);
+      const std::unique_ptr<const FrozenFiles> frozen = newest_();
+      if (!frozen) return;
+      bytes = scrub_some(*frozen, left);
       if (left.empty()) return;
     } catch (const OutOfDescriptors&) {  // The next step tries again.
     }

@@ -14,6 +14,7 @@ class Scrubber {
   using Newest = std::function<std::unique_ptr<const FrozenFiles>()>;
 
   // It calls `newest` for each step, so that it keeps no erased data on the disk for long.
+  // That gives null if there is no state.
   Scrubber(Newest newest, FirstFailure& damage) : newest_(std::move(newest)), damage_(damage) {}
 
   // Has a pass begin then, or as soon after as the one under way has ended.

@@ -5,6 +5,7 @@
 #include "tessera/host/admin/names.h"
 #include "tessera/host/os/generation.h"
 #include "tessera/host/os/priority.h"
+#include "tessera/host/server/checkpoint_record.h"
 
 namespace tessera::server {
 namespace {
@@ -30,10 +31,11 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
       link_(link),
       backend_(recovered.backend),
       machine_(std::move(recovered.backend), {std::move(recovered.service), recovered.checkpoint},
-               mailbox_),
+               mailbox_, std::bind_front(record_checkpoint, host.directory.state_folder())),
       log_(std::move(recovered.log), log_callbacks()),
       replica_({host.options.replica, host.directory.incarnation(), link_.run(),
-                host.directory.pledged(), !host.directory.rejoin_reason().empty()},
+                host.directory.pledged(), !host.directory.rejoin_reason().empty(),
+                config::tag_of(host.options.keys.sale)},
                host.options.cluster.settings,
                {link_, host.whereabouts, log_, machine_, machine_, *this,
                 forged_steps(host.options.keys), &spill_},
@@ -91,13 +93,13 @@ void Life::hasten() const {
 
 // Files that were taken away look like damage to whoever reads them. They may come back, so the
 // replica then stops, and keeps its mark.
-void Life::run() {
+void Life::run(bool may_strand) {
   const auto check_files = [this] {
     directory_watch_.check();
     check_state_files();
   };
   try {
-    serve();
+    serve(may_strand);
   } catch (const MustRejoin& reason) {
     check_files();
     host_.directory.record_lack(reason.what());
@@ -108,7 +110,7 @@ void Life::run() {
   }
 }
 
-void Life::serve() {
+void Life::serve(bool may_strand) {
   net::sharpen_timers();
   hasten();
   machine_.on_apply_thread([this] {
@@ -130,6 +132,7 @@ void Life::serve() {
     if (now >= publish_at) {
       machine_.report_failure();
       if (machine_.found_damage()) replica_.check_state();
+      if (may_strand && stop_by == kNever && replica_.stranded()) throw Stranded();
       publish_status();
       operator_handler_.tidy(now);
       if (operator_handler_.is_over(now)) return;

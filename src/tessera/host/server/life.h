@@ -12,6 +12,9 @@
 
 namespace tessera::server {
 
+// It has put its damaged state aside, and no peer can give it another.
+struct Stranded : std::exception {};
+
 // One run of the protocol, from recovery until a stop or a rejoin.
 //
 // The calling thread owns the sockets and the replica, and never waits for anything but input.
@@ -22,8 +25,8 @@ class Life final : private Observer {
   ~Life() override;
 
   // Returns after a planned stop, or once its files are to be deleted. Throws MustRejoin,
-  // state::Damaged, or a disk's error.
-  void run();
+  // state::Damaged, or a disk's error. Throws Stranded only if it `may_strand`.
+  void run(bool may_strand = false);
 
  private:
   void role_changed(Role role, Term term, std::string_view reason) override;
@@ -34,7 +37,7 @@ class Life final : private Observer {
   void must_rejoin(std::string_view reason) override;
   void diverged(std::string_view reason) override;
 
-  void serve();
+  void serve(bool may_strand);
   storage::ThreadedLog::Callbacks log_callbacks();
   // The replica has a clock of its own, by which a suspension of the machine is a pause.
   Instant tell_time();

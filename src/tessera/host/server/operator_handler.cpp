@@ -87,6 +87,7 @@ admin::Status OperatorHandler::status() const {
                        .datagram_bytes = static_cast<uint32_t>(link_.datagram_bytes()),
                        .file_problem = host_.whereabouts.file_problem()};
   status.damage = replica_.damage();
+  status.replica_key = config::tag_of(host_.options.keys.replica);
   status.set_aside = set_aside_.status();
   status.unresolved = host_.whereabouts.unresolved(status.report.membership);
   const std::lock_guard lock(gauge_->mutex);

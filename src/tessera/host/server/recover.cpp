@@ -8,6 +8,7 @@
 #include "tessera/host/os/clock.h"
 #include "tessera/host/rocks/rocks_backend.h"
 #include "tessera/host/server/blank_backend.h"
+#include "tessera/host/server/checkpoint_record.h"
 #include "tessera/host/server/side_by_side.h"
 #include "tessera/host/storage/real_disk.h"
 
@@ -83,49 +84,67 @@ struct Loaded {
   std::string timings;
 };
 
+struct LogRead {
+  replica::Recovery recovery;
+  std::string problem;
+};
+
+LogRead read_log_after(const std::optional<Bytes>& meta, const storage::LogSource& read_log,
+                       const Options& options) {
+  LogRead log{replica::Recovery(
+      meta ? meta_or_rejoin(*meta)
+           : CheckpointMeta{.membership = founding_membership(options.group_size())})};
+  storage::check_group_size(log.recovery.checkpoint().membership.size(), options.group_size());
+  log.problem = meta ? read_log(std::bind_front(&replica::Recovery::add, &log.recovery))
+                     : read_without_checkpoint(read_log, log.recovery, options.group_size());
+  return log;
+}
+
+std::unique_ptr<service::TicketService> service_on(const std::shared_ptr<state::Backend>& backend,
+                                                   const Options& options) {
+  return std::make_unique<service::TicketService>(backend, options.group,
+                                                  options.keys.service_secret(), side_by_side);
+}
+
 // All that a start checks.
 Loaded load_files(const storage::Path& state, const storage::LogSource& read_log,
-                  const Options& options, const state::RocksOptions& rocks, bool blank = false) {
-  const Bytes secret = options.keys.service_secret();
-  if (secret.empty()) throw std::invalid_argument("a replica needs the service key");
+                  const Options& options, const state::RocksOptions& rocks) {
+  if (!options.keys.service) throw std::invalid_argument("a replica needs the service key");
   const Instant began = os::now();
   const auto so_far = [began] { return std::chrono::duration<double>(os::now() - began).count(); };
   // Three things go on at once: verifying the state's files, loading it, and reading the log.
   double loaded_s = 0;
-  std::shared_ptr<state::Backend> shown;
   const auto load = [&](const std::shared_ptr<state::Backend>& opened) {
-    shown = blank ? std::make_shared<BlankBackend>(opened) : opened;
-    auto service =
-        std::make_unique<service::TicketService>(shown, options.group, secret, side_by_side);
+    auto service = service_on(opened, options);
     loaded_s = so_far();
     return service;
   };
   std::future<std::unique_ptr<service::TicketService>> loading;
-  std::optional<replica::Recovery> recovery;
-  std::string log_problem;
+  std::optional<LogRead> log;
+  bool follows = false;
   double log_read_s = 0;
   const auto load_and_read_log = [&](const std::shared_ptr<state::Backend>& opened) {
     loading = std::async(std::launch::async, load, opened);
     const std::optional<Bytes> meta = opened->meta();
-    recovery.emplace(meta
-                         ? meta_or_rejoin(*meta)
-                         : CheckpointMeta{.membership = founding_membership(options.group_size())});
-    storage::check_group_size(recovery->checkpoint().membership.size(), options.group_size());
-    log_problem = meta ? read_log(std::bind_front(&replica::Recovery::add, &*recovery))
-                       : read_without_checkpoint(read_log, *recovery, options.group_size());
+    log = read_log_after(meta, read_log, options);
+    follows = log->problem.empty() && log->recovery.finish();
+    // Here, since the rest of the state may yet prove damaged.
+    if (rocks.of_a_replica && follows && meta && recorded_checkpoint(state) != meta) {
+      record_checkpoint(state, *meta);
+    }
     log_read_s = so_far();
   };
   const bool had_state = state::count_states(state) > 0;
-  state::open_rocks_backend(state, rocks, load_and_read_log);
+  auto backend = state::open_rocks_backend(state, rocks, load_and_read_log);
   const double verified_s = so_far();
   // First, since a state of another version must stop the replica, and not be set aside.
   auto service = loading.get();
-  if (!log_problem.empty()) throw MustRejoin(log_problem);
-  if (!recovery->finish())
-    throw MustRejoin("entries are missing between the checkpoint and the log");
+  if (!log->problem.empty()) throw MustRejoin(log->problem);
+  // RocksDB takes a damaged end of its manifest for a torn write, and opens an older state.
+  if (!follows) throw state::Damaged("entries are missing between the checkpoint and the log");
   // It would pass for a replica that has yet to fetch its state, but that one has an empty state.
-  if (!had_state && recovery->start().index > Index{}) throw MustRejoin("its state is missing");
-  return {std::move(shown), std::move(service), std::move(*recovery),
+  if (!had_state && log->recovery.start().index > Index{}) throw MustRejoin("its state is missing");
+  return {std::move(backend), std::move(service), std::move(log->recovery),
           fmt::format("log read after {:.2f} s, files checked after {:.2f} s, state loaded after "
                       "{:.2f} s",
                       log_read_s, verified_s, loaded_s)};
@@ -143,6 +162,26 @@ std::string try_start(const Options& options, const storage::Path& state,
   });
   std::filesystem::remove_all(stand_in);
   return problem;
+}
+
+state::RocksOptions rocks_options(const Options& options) {
+  return {.hold_unsynced_writes = options.hold_unsynced_writes, .of_a_replica = true};
+}
+
+Recovered recover_with(storage::DataDirectory& directory,
+                       const std::function<Loaded(const storage::LogSource&)>& load) {
+  storage::OpenedLog log;
+  state::move_from_where_a_restore_puts_it(directory.state_folder());
+  Loaded loaded = load([&](const storage::RecordVisitor& visit) {
+    log = directory.open_log(visit);
+    return log.problem;
+  });
+  loaded.recovery.set_proof(log.proof);
+  if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");
+  const Index checkpoint = loaded.recovery.checkpoint().index;
+  spdlog::info("recovered from the checkpoint at index {}: {}", number(checkpoint), loaded.timings);
+  return {std::move(loaded.backend), std::move(loaded.service), checkpoint, std::move(log.parts),
+          std::move(loaded.recovery)};
 }
 
 }  // namespace
@@ -178,30 +217,38 @@ storage::VoterReaders voter_readers(const Options& options) {
           std::bind_front(try_start, std::cref(options))};
 }
 
-Recovered recover(storage::DataDirectory& directory, const Options& options,
-                  const std::string& damage) {
-  storage::OpenedLog log;
-  const auto open_log = [&](const storage::RecordVisitor& visit) {
-    log = directory.open_log(visit);
-    return log.problem;
-  };
-  state::move_from_where_a_restore_puts_it(directory.state_folder());
-  state::RocksOptions rocks{.hold_unsynced_writes = options.hold_unsynced_writes,
-                            .of_a_replica = true};
-  const bool blank = !damage.empty();
-  if (blank) {  // Its files are known to be bad, and a snapshot is checked whole.
+Recovered recover(storage::DataDirectory& directory, const Options& options) {
+  return recover_with(directory, [&](const storage::LogSource& read_log) {
+    return load_files(directory.state_folder(), read_log, options, rocks_options(options));
+  });
+}
+
+Recovered recover_log(storage::DataDirectory& directory, const Options& options,
+                      const std::string& damage) {
+  return recover_with(directory, [&](const storage::LogSource& read_log) {
+    const storage::Path state = directory.state_folder();
+    LogRead log = read_log_after(recorded_checkpoint(state), read_log, options);
+    if (!log.problem.empty()) throw MustRejoin(log.problem);
+    if (!log.recovery.finish() || !log.recovery.lose_state(damage)) throw MustRejoin(damage);
+    const auto blank = std::make_shared<BlankBackend>(
+        state::rocks_backend_to_replace(state, rocks_options(options)));
+    return Loaded{blank, service_on(blank, options), std::move(log.recovery), "it has no state"};
+  });
+}
+
+Recovered recover_despite(storage::DataDirectory& directory, const Options& options,
+                          const std::string& damage) {
+  return recover_with(directory, [&](const storage::LogSource& read_log) {
+    state::RocksOptions rocks = rocks_options(options);
     rocks.verified_first_bytes = 0;
     rocks.scrub_after = 24h;
-  }
-  Loaded loaded = load_files(directory.state_folder(), open_log, options, rocks, blank);
-  if (blank && loaded.recovery.start().index == Index{}) throw MustRejoin(damage);
-  if (blank) loaded.recovery.lose_state(damage);
-  loaded.recovery.set_proof(log.proof);
-  if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");
-  const Index checkpoint = loaded.recovery.checkpoint().index;
-  spdlog::info("recovered from the checkpoint at index {}: {}", number(checkpoint), loaded.timings);
-  return {std::move(loaded.backend), std::move(loaded.service), checkpoint, std::move(log.parts),
-          std::move(loaded.recovery)};
+    Loaded loaded = load_files(directory.state_folder(), read_log, options, rocks);
+    // The log has skipped entries since.
+    if (loaded.recovery.start().index > loaded.recovery.checkpoint().index)
+      throw state::Damaged(damage);
+    loaded.recovery.note_damage(damage);
+    return loaded;
+  });
 }
 
 }  // namespace tessera::server

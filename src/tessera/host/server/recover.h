@@ -21,11 +21,16 @@ struct Recovered {
   replica::Recovery recovery;
 };
 
-// Loads the checkpoint and reads the log. Throws MustRejoin or state::Damaged, with nothing left
-// open, or a disk's error. Given the `damage` that its state has shown, it loads only the log, and
-// the replica begins hollow.
-Recovered recover(storage::DataDirectory& directory, const Options& options,
-                  const std::string& damage);
+// These three throw MustRejoin or state::Damaged, with nothing left open, or a disk's error.
+
+// Loads the checkpoint and reads the log.
+Recovered recover(storage::DataDirectory& directory, const Options& options);
+// Reads only the log, and the replica begins hollow.
+Recovered recover_log(storage::DataDirectory& directory, const Options& options,
+                      const std::string& damage);
+// Checks only what it loads. Every later read of the state is checked too.
+Recovered recover_despite(storage::DataDirectory& directory, const Options& options,
+                          const std::string& damage);
 
 // Throws storage::Refusal for an unused directory from a restore that has come without its state.
 // It would found an empty group.

@@ -49,22 +49,34 @@ void open_link(std::optional<Link>& link, const Options& options, Whereabouts& w
 // Returns why the replica must rejoin, or nothing once it is to stop serving. A damaged state is no
 // such reason while the log can do without it: its peers may have met damage too.
 std::optional<std::string> live_once(const Host& host, std::optional<Link>& link) {
+  enum class Use : uint8_t { kAll, kLogOnly, kDamagedState } use = Use::kAll;
+  bool state_loads = true;
   for (std::string damage;;) {
     bool recovered = false;
     try {
-      Life life(host, *link, recover(host.directory, host.options, damage));
+      Life life(host, *link,
+                use == Use::kAll       ? recover(host.directory, host.options)
+                : use == Use::kLogOnly ? recover_log(host.directory, host.options, damage)
+                                       : recover_despite(host.directory, host.options, damage));
       recovered = true;
+      if (use == Use::kLogOnly) {
+        spdlog::warn("going on without its state, and keeping its vote while that is needed: {}",
+                     damage);
+      }
       link->discard_waiting();
-      life.run();
+      life.run(/*may_strand=*/state_loads);
       return std::nullopt;
     } catch (const MustRejoin& reason) {
       return reason.what();
     } catch (const state::Damaged& found) {
-      if (host.directory.divergence() || (!recovered && !damage.empty())) return found.what();
+      if (host.directory.divergence() || (!recovered && use == Use::kLogOnly)) return found.what();
+      state_loads = recovered || use != Use::kDamagedState;
       damage = found.what();
+      use = Use::kLogOnly;
+    } catch (const Stranded&) {
+      spdlog::warn("no replica that it hears has a sound state, so it tries its damaged one");
+      use = Use::kDamagedState;
     }
-    spdlog::warn("going on without its state, and keeping its vote while that is needed: {}",
-                 damage);
     host.board.clear();
     open_link(link, host.options, host.whereabouts, host.stop_fd);
   }

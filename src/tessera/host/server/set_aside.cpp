@@ -37,7 +37,11 @@ std::optional<Point> checkpoint_of(const storage::Path& aside, bool log_was_read
 
 // First, since even opening a state deletes what it takes for its own leftovers.
 void refuse_foreign_files(const storage::Path& aside) {
-  constexpr std::array kOwn{"mark?(.new)", "lack", "segments/+([0-9]).seg", "state/spill/+([0-9])",
+  constexpr std::array kOwn{"mark?(.new)",
+                            "lack",
+                            "segments/+([0-9]).seg",
+                            "state/spill/+([0-9])",
+                            "state/checkpoint?(.new)",
                             "state/@(staged|+([0-9]))/"
                             "?(+([0-9])-)@(CURRENT|IDENTITY|LOCK|LOG|@(MANIFEST|OPTIONS)-+([0-9])*|"
                             "+([0-9]).@(sst|blob|vol|log|dbtmp)*)"};

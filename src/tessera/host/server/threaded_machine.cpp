@@ -14,8 +14,9 @@ constexpr size_t kFetchThreads = 8;
 }  // namespace
 
 ThreadedMachine::ThreadedMachine(std::shared_ptr<state::Backend> backend, DigestingService service,
-                                 net::Mailbox& home)
+                                 net::Mailbox& home, Recorder record)
     : home_(home),
+      record_(std::move(record)),
       backend_(std::move(backend)),
       service_(std::move(service)),
       apply_("apply", home),
@@ -67,8 +68,9 @@ void ThreadedMachine::finish_at_home(Jobs::iterator job) {
 void ThreadedMachine::checkpoint(Bytes meta, std::function<void()> durable) {
   apply_.post([this, meta = std::move(meta), durable = std::move(durable)]() mutable {
     checkpoint_.post(
-        [this, save = service_.freeze(std::move(meta)), durable = std::move(durable)]() mutable {
+        [this, meta, save = service_.freeze(meta), durable = std::move(durable)]() mutable {
           save();
+          record_(meta);
           home_.post(std::move(durable));
         });
   });
@@ -152,6 +154,7 @@ void ThreadedMachine::install(Snapshot snapshot, std::function<void(bool)> done)
                snapshot = std::move(snapshot), done = std::move(done)]() mutable {
     all_staged.get();
     const bool intact = service_.install(snapshot);
+    if (intact) record_(snapshot.meta);
     if (intact) needs_gap_unmarked_ = service_.gap_takes_lost_cursor();
     home_.post([done = std::move(done), intact] { done(intact); });
     installed.set_value();

@@ -13,8 +13,12 @@ namespace tessera::server {
 // completions and errors come back to it through `home`.
 class ThreadedMachine final : public Machine, public Snapshots {
  public:
-  ThreadedMachine(std::shared_ptr<state::Backend> backend, DigestingService service,
-                  net::Mailbox& home);
+  // Takes the `meta` of each checkpoint and install, on their threads, before the replica hears.
+  using Recorder = std::function<void(ByteView meta)>;
+
+  ThreadedMachine(
+      std::shared_ptr<state::Backend> backend, DigestingService service, net::Mailbox& home,
+      Recorder record = [](ByteView /*meta*/) {});
   ~ThreadedMachine() override { stop(); }
 
   void submit(std::unique_ptr<Job> job) override;
@@ -55,6 +59,7 @@ class ThreadedMachine final : public Machine, public Snapshots {
   void finish_at_home(Jobs::iterator job);
 
   net::Mailbox& home_;
+  Recorder record_;
   std::shared_ptr<state::Backend> backend_;
   Jobs jobs_;  // Owned here, so that even at a stop they are destroyed on the replica's thread.
   DigestingService service_;                                          // Belongs to `apply_`.

@@ -16,7 +16,7 @@ namespace tessera::storage {
 constexpr uint8_t kFormatVersion = kLogFormat;
 constexpr uint8_t kLayoutVersion = 3;
 
-// In a file they read TIDN, TMRK, TFRM, TBAK, TDIV, TEND and TLCK.
+// In a file they read TIDN, TMRK, TFRM, TBAK, TDIV, TEND, TLCK and TCKP.
 enum class Magic : uint32_t {
   kIdentity = 0x4e444954,
   kMark = 0x4b524d54,
@@ -24,7 +24,8 @@ enum class Magic : uint32_t {
   kBackup = 0x4b414254,
   kDivergence = 0x56494454,
   kEnd = 0x444e4554,
-  kLack = 0x4b434c54
+  kLack = 0x4b434c54,
+  kCheckpoint = 0x504b4354
 };
 
 struct Envelope {

@@ -15,6 +15,8 @@ constexpr int kEagerOffers = 3;
 constexpr int kTripsFromFoothold = 3;
 // In election timeouts. Sales pause for no longer because an heir is farther than the quorum.
 constexpr int kLongestWaitForHeir = 6;
+// The doubt about the time falls by more than this only when the clocks are settled.
+constexpr uint32_t kDoubtJitterMs = 500;
 
 }  // namespace
 
@@ -36,7 +38,12 @@ Leader::Leader(Parts& parts, Duration voting_took, std::vector<Ballot> ballots)
 
 Index Leader::propose(wire::Entry entry) {
   follow_clocks_back();
-  entry.time = std::max(parts_.log.last_time(), time().value_or(0));
+  const RaftLog& log = parts_.log;
+  const peers::Reading now =
+      parts_.roster.time().value_or(peers::Reading{log.last_time(), log.last_doubt_ms()});
+  entry.time = std::max(log.last_time(), now.time);
+  const UnixMs latest = std::max(entry.time, now.time + now.doubt_ms);
+  entry.doubt_ms = static_cast<uint32_t>(std::min<UnixMs>(latest - entry.time, UINT32_MAX));
   return append(std::move(entry));
 }
 
@@ -75,8 +82,11 @@ Index Leader::append(wire::Entry entry) {
   if (entry.membership) entry.membership->since = log.last() + 1;
   entry.rules = std::max(entry.rules, parts_.context.format);
   watch_.note(parts_.context.now, parts_.context.commit, log.last());
-  const bool ends_outage = watch_.note_append(entry.time > log.last_time());
-  if ((ends_outage || entry.time > log.last_time() + peers::kMostClockGapMs) &&
+  const bool ends_outage = watch_.note_append(log.last_time(), entry.time);
+  // The log had gone by the earliest clock, so it may now leap to a later one.
+  const bool settles = entry.time > log.last_time() &&
+                       log.last_doubt_ms() > uint64_t{entry.doubt_ms} + kDoubtJitterMs;
+  if ((ends_outage || settles || entry.time > log.last_time() + peers::kMostClockGapMs) &&
       log.last_time() != parts_.context.unmarked_gap_from && !TESSERA_PLANTED("gap_unmarked")) {
     entry.rules |= wire::Entry::kStepped;
   }
@@ -91,7 +101,10 @@ Index Leader::append(wire::Entry entry) {
   return held->index;
 }
 
-std::optional<UnixMs> Leader::time() const { return parts_.roster.clocks().time(); }
+std::optional<UnixMs> Leader::time() const {
+  const std::optional<peers::Reading> now = parts_.roster.time();
+  return now ? std::optional(now->time) : std::nullopt;
+}
 
 bool Leader::under_way() const {
   const peers::Context& context = parts_.context;
@@ -127,12 +140,13 @@ uint64_t Leader::quorum_room() const {
 // One change at a time, after the no-op, and only if a quorum hears it without this place. The last
 // change must be solid, or filling the place would not restore a majority of whole copies. A
 // replica on probation does not count, since the change could take away one of its witnesses.
-bool Leader::may_change(ReplicaId id) const {
+bool Leader::may_change(ReplicaId id, Instant since) const {
   const peers::Context& context = parts_.context;
   size_t others = 0;
   for (ReplicaId other = 0; other < context.size(); ++other) {
-    const bool in_touch =
-        parts_.roster.alive(other) && contains(parts_.roster[other].status.hears, context.id);
+    const peers::Peer& peer = parts_.roster[other];
+    const bool in_touch = parts_.roster.alive(other) && peer.heard - peer.round_trip >= since &&
+                          contains(peer.status.hears, context.id);
     if (other != id && in_touch && parts_.roster.readiness(other) >= Readiness::kProven) ++others;
   }
   return id != context.id && id < context.size() && takes_entries() &&
@@ -148,12 +162,25 @@ void Leader::set_member(ReplicaId id, Member member) {
 
 bool Leader::replace(ReplicaId id, std::string name) {
   if (!may_change(id) || name.size() > Member::kMaxNameBytes) return false;
+  if (!replacement_) replacement_ = {id, name, parts_.context.now};
+  return replacement_->id == id && replacement_->name == name;
+}
+
+// A replica passes for alive for three heartbeats after its death. In place of two such, the group
+// would need the very vote that it was giving up.
+void Leader::poll_replacement() {
   const peers::Roster& roster = parts_.roster;
+  if (replacement_ && parts_.context.now > replacement_->asked + 2 * roster.word_lasts()) {
+    replacement_.reset();
+  }
+  if (!replacement_ || !may_change(replacement_->id, replacement_->asked)) return;
+  auto [id, name, asked] = *std::exchange(replacement_, {});
+  // It was asked for twice.
+  if (parts_.context.membership.members[id].moved_to == name) return;
   std::vector names{roster.name(id)};
   if (roster.votes(id)) names.push_back(roster[id].header.name);
   TESSERA_MARK("machine replaced");
   set_member(id, parts_.context.membership.members[id].moved(std::move(names), std::move(name)));
-  return true;
 }
 
 // A place is emptied first and filled second: swapped in one step, two quorums need not meet.
@@ -383,6 +410,18 @@ void Leader::make_way() {
   }
 }
 
+// A follower may hear a clock that this replica does not. One that lacks the time too is not ready.
+void Leader::seek_the_time() {
+  const peers::Roster& roster = parts_.roster;
+  if (!roster.clocks_are_split() || time()) return;
+  for (ReplicaId id = 0; id < parts_.context.size() && takes_entries(); ++id) {
+    if (fit_heir(id) && roster[id].status.reckoned && roster.readiness(id) == Readiness::kReady &&
+        hand_over(id)) {
+      parts_.context.observer.note("handing over leadership: another replica can tell the time");
+    }
+  }
+}
+
 const char* Leader::reason_to_step_down() {
   const peers::Context& context = parts_.context;
   const Duration timeout = context.settings.election_timeout;
@@ -420,6 +459,8 @@ const char* Leader::poll() {
   // A hollow replica leads only until a whole one has caught up from it.
   if (parts_.context.draining || parts_.context.hollow) hand_over(kNoReplica);
   follow_clocks_back();
+  seek_the_time();
+  poll_replacement();
   admit_learners();
   record_moves_back();
   if (parts_.context.format < parts_.context.pledged && takes_entries()) switch_format();

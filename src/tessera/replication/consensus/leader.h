@@ -29,6 +29,7 @@ class Leader {
   Index propose(wire::Entry entry);
   // Proposes an entry that only tells the time, if the log would otherwise go a second without one.
   void tell_time();
+  // The place is emptied once a quorum of the others has been heard anew, if that is soon.
   bool replace(ReplicaId id, std::string name);
   [[nodiscard]] bool fit_heir(ReplicaId id) const;
   bool hand_over(ReplicaId to);
@@ -38,11 +39,19 @@ class Leader {
   [[nodiscard]] const char* poll();
 
  private:
+  struct Replacement {
+    ReplicaId id;
+    std::string name;
+    Instant asked;
+  };
+
   void follow_clocks_back();
   void renew_era();
   Index append(wire::Entry entry);
-  [[nodiscard]] bool may_change(ReplicaId id) const;
+  // It counts only on those that have sent a status `since` then.
+  [[nodiscard]] bool may_change(ReplicaId id, Instant since = Instant::min()) const;
   void set_member(ReplicaId id, Member member);
+  void poll_replacement();
   void admit_learners();
   void record_moves_back();
   void switch_format();
@@ -56,6 +65,7 @@ class Leader {
   void time_commits();
   void offer_footholds();
   void make_way();
+  void seek_the_time();
   [[nodiscard]] const char* reason_to_step_down();
 
   Parts& parts_;
@@ -72,6 +82,7 @@ class Leader {
   Instant hand_over_ends_;
   Instant heir_told_;
 
+  std::optional<Replacement> replacement_;
   // What each learner must sync: the commit when it was last found to have caught up.
   std::array<std::pair<Incarnation, Index>, kMaxReplicas> learner_goals_{};
   Index furthest_{};
@@ -85,7 +96,7 @@ class Leader {
   // One entry at a time is timed from its proposal to its commit.
   std::optional<std::pair<Index, Instant>> timed_;
   Duration commit_time_{};
-  CommitWatch watch_{parts_.context.now};
+  CommitWatch watch_{parts_.context.now, parts_.log.time_at(parts_.context.commit)};
 };
 
 }  // namespace tessera::consensus

@@ -89,6 +89,10 @@ class RaftLog {
     return index == base_ ? base_time_ : at(index)->time;
   }
   [[nodiscard]] UnixMs last_time() const { return time_at(last()); }
+  // Zero if that entry is not here.
+  [[nodiscard]] uint32_t last_doubt_ms() const {
+    return entries_.empty() ? 0 : entries_.back()->doubt_ms;
+  }
   // No group goes on in an older format than the previous release's.
   [[nodiscard]] uint8_t format_at(Index index) const {
     return std::max(kOldestFormat, index == base_ ? base_format_ : at(index)->format());

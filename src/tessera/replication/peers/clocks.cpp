@@ -17,7 +17,9 @@ UnixMs ms_between(UnixMs one, UnixMs other) { return std::max(one, other) - std:
 
 }  // namespace
 
-void Clocks::add(UnixMs clock, std::optional<UnixMs> reckoned) {
+void Clocks::add(UnixMs clock, std::optional<UnixMs> reckoned, bool borrowed, bool alive) {
+  if (alive) live_clocks_.insert(std::ranges::upper_bound(live_clocks_, clock), clock);
+  if (!reckoned || borrowed) latest_newcomer_ = std::max(latest_newcomer_, clock);
   clocks_.insert(std::ranges::upper_bound(clocks_, clock), clock);
   reckoned ? reckonings_.push_back(*reckoned) : unreckoned_.push_back(clock);
 }
@@ -44,6 +46,21 @@ std::optional<UnixMs> Clocks::time() const {
   });
   const size_t voices = reckonings_.size() + std::ranges::count_if(unreckoned_, agrees);
   return unopposed && 2 * voices > quorum_ ? picked : agreed();
+}
+
+std::optional<Reading> Clocks::reading() const {
+  const std::optional<UnixMs> picked = time();
+  if (!picked) return std::nullopt;
+  // No clock is right that a quorum's are all before.
+  const UnixMs bound = live_clocks_.size() < quorum_ ? latest_newcomer_ : live_clocks_[quorum_ - 1];
+  const UnixMs rival = std::min(latest_newcomer_, bound);
+  return Reading{*picked, rival > *picked + kAgreeMs ? rival - *picked : 0};
+}
+
+std::optional<Reading> Clocks::range() const {
+  if (possible().empty()) return std::nullopt;
+  const Reading all{possible().front(), possible().back() - possible().front()};
+  return all.doubt_ms < kMostClockGapMs ? std::optional(all) : std::nullopt;
 }
 
 std::optional<UnixMs> Clocks::latest() const {

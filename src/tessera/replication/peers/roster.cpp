@@ -1,5 +1,7 @@
 #include "tessera/replication/peers/roster.h"
 
+#include <map>
+
 namespace tessera::peers {
 namespace {
 
@@ -152,12 +154,26 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     const bool was_silent = !heard_within(header.from, context_.settings.election_timeout);
     if (was_silent && header.from == context_.leader) commit_on_return_.reset();
   }
+  const bool new_key = status.sale_key != peer.status.sale_key;
   peer = std::move(next);
+  if (new_key) compare_keys();
   if (status.commit > furthest_commit_) {
     furthest_commit_ = status.commit;
     commit_moved_ = context_.now - paths_.queue_from(header.from);
   }
   return true;
+}
+
+void Roster::compare_keys() {
+  std::map<uint16_t, ReplicaSet> holders;
+  ReplicaSet known = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (peers_[id].status.sale_key != 0) known |= holders[peers_[id].status.sale_key] |= only(id);
+  }
+  wrong_keyed_ = 0;
+  for (const auto& [key, places] : holders) {
+    if (context_.membership.is_quorum(places)) wrong_keyed_ = known & ~places;
+  }
 }
 
 void Roster::take(const wire::IssuedGrant& grant, Duration age) {
@@ -187,6 +203,7 @@ void Roster::time_paths() {
 void Roster::stamp(wire::Status& status) {
   reckon_time();
   status.reckoned = reckoning();
+  status.borrowed = time_is_borrowed_;
   status.sent_us = run_clock_us();
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (id == context_.id || !arrived_lately(id)) continue;
@@ -311,9 +328,18 @@ Clocks Roster::clocks() const {
     const UnixMs queued = (paths_.queue_from(id) + paths_.distance(id)) / 1ms;
     const UnixMs late = explained ? most_late : std::min(most_late, queued);
     clocks.add(std::clamp(own.value_or(clock), clock, clock + late),
-               id == context_.id ? own : reckoned);
+               id == context_.id ? own : reckoned,
+               id == context_.id ? time_is_borrowed_ : peer.status.borrowed, alive(id));
   }
   return clocks;
+}
+
+std::optional<Reading> Roster::time() const {
+  const Clocks heard = clocks();
+  const std::optional<Reading> reading = heard.reading();
+  if (context_.format >= kDoubtFormat)
+    return !reading && clocks_are_split() ? heard.range() : reading;
+  return reading ? std::optional(Reading{reading->time}) : std::nullopt;
 }
 
 std::optional<UnixMs> Roster::reckoning() const {
@@ -324,8 +350,11 @@ std::optional<UnixMs> Roster::reckoning() const {
 // While the clocks disagree, none of them may drag the reckoning along.
 void Roster::reckon_time() {
   const Clocks heard = clocks();
-  if (known_time_ && !heard.agreed()) return;
-  if (const std::optional<UnixMs> time = heard.time()) known_time_.emplace(*time, context_.now);
+  const std::optional<UnixMs> time = heard.time();
+  split_since_ = !time && heard.latest() ? std::min(split_since_, context_.now) : kNever;
+  if (!time || (known_time_ && !heard.agreed())) return;
+  known_time_.emplace(*time, context_.now);
+  time_is_borrowed_ = !heard.agreed();
 }
 
 }  // namespace tessera::peers

@@ -126,7 +126,9 @@ class Roster {
   // `age` is how long it has queued on its way here.
   void take(const wire::IssuedGrant& grant, Duration age = {});
   // Those of them that have the state to answer from.
-  [[nodiscard]] ReplicaSet repliers() const { return healthy_ & whole() & ~in_doubt_; }
+  [[nodiscard]] ReplicaSet repliers() const {
+    return healthy_ & whole() & ~in_doubt_ & ~wrong_keyed_;
+  }
   // Those that no reply should wait for: silent, an election timeout behind, or without a vote.
   [[nodiscard]] ReplicaSet failing() const { return failing_; }
   // Those that take bodies. One that has missed a heartbeat may not be running, and then cannot say
@@ -136,6 +138,13 @@ class Roster {
   [[nodiscard]] uint64_t breaks() const { return breaks_; }
   // Of those whose statuses are timely.
   [[nodiscard]] Clocks clocks() const;
+  // The time for an entry. Empty while the clocks that are heard are too few, or cannot be told
+  // apart.
+  [[nodiscard]] std::optional<Reading> time() const;
+  // Whether enough are heard, and have yet given no time for longer than late statuses explain.
+  [[nodiscard]] bool clocks_are_split() const { return split_since_ < context_.now - word_lasts(); }
+  // Those whose sale key is not the one that a quorum has. No client hears them.
+  [[nodiscard]] ReplicaSet wrong_keyed() const { return wrong_keyed_; }
 
  private:
   [[nodiscard]] bool arrived_within(ReplicaId id, Duration time) const {
@@ -151,6 +160,7 @@ class Roster {
 
   void wake_rested(ReplicaSet rested);
   void note_return();
+  void compare_keys();
   void time_paths();
   void note_turn();
   [[nodiscard]] uint64_t run_clock_us() const {
@@ -173,6 +183,8 @@ class Roster {
   std::array<Peer, kMaxReplicas> peers_;
   // The group's time, and when it was that.
   std::optional<std::pair<UnixMs, Instant>> known_time_;
+  bool time_is_borrowed_ = true;  // It has yet to see a quorum's clocks agree.
+  Instant split_since_ = kNever;
   Index furthest_commit_{};
   Instant commit_moved_;
   std::optional<Index> commit_on_return_;
@@ -180,6 +192,7 @@ class Roster {
   ReplicaSet failing_ = 0;
   ReplicaSet open_ = 0;
   ReplicaSet in_doubt_ = 0;
+  ReplicaSet wrong_keyed_ = 0;
   uint64_t breaks_ = 0;
 };
 

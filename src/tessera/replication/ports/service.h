@@ -30,6 +30,8 @@ struct EntryStart {
   UnixMs time = 0;
   bool stepped = false;
   uint8_t format = kLogFormat;  // By whose rules it is applied. It never falls along a log.
+  // The right time may be this much later. A request whose answer turns on that must be put off.
+  uint32_t doubt_ms = 0;
 };
 
 // Deterministic: equal calls give equal answers and state, on every replica and across restarts.

@@ -68,10 +68,19 @@ bool Recovery::finish() {
   return !gap_;
 }
 
-void Recovery::lose_state(std::string damage) {
+bool Recovery::lose_state(std::string damage) {
   damage_ = std::move(damage);
   checkpoint_ = {.membership = founding_membership(start_.membership.size())};
   covered_.clear();
+  if (start_.index > Index{}) return true;
+  if (solid_ == Index{} || entries_.empty()) return false;
+  // There has been no checkpoint. A log's first entry changes no member.
+  ByteView record = entries_.front();
+  const wire::Entry first = wire::take_checked_entry(record).value().entry;
+  start_ = {Index{1}, first.term, first.time, start_.membership, first.chain};
+  start_.format = std::max(kOldestFormat, first.format());
+  entries_.pop_front();
+  return true;
 }
 
 }  // namespace tessera::replica

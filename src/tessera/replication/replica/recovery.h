@@ -20,8 +20,10 @@ class Recovery {
   [[nodiscard]] bool finish();
 
   // After that, if the checkpoint's state is damaged. The replica then begins hollow, and its
-  // service must be empty.
-  void lose_state(std::string damage);
+  // service must be empty. False if the log has no committed point to go on from.
+  [[nodiscard]] bool lose_state(std::string damage);
+  // Instead of that, if the replica is to make do with the damaged state.
+  void note_damage(std::string damage) { damage_ = std::move(damage); }
   [[nodiscard]] const std::string& damage() const { return damage_; }
 
   [[nodiscard]] const CheckpointMeta& checkpoint() const { return checkpoint_; }

@@ -89,7 +89,8 @@ struct Replica::Parts {
             context, roster, post, identity.run,
             {log, node, pool, intake, repair, door, keeping, duty, applier, agreement, catch_up}) {
     fresh = identity.fresh;
-    if (!recovery.damage().empty()) self_check.on_state_lost(recovery.damage());
+    if (!recovery.damage().empty()) self_check.on_damaged_start(recovery.damage());
+    context.sale_key = identity.sale_key;
     context.run = identity.run;
     context.pledged = identity.pledged;
     roster.poll();
@@ -454,6 +455,8 @@ void Replica::check_state() { parts_->self_check.begin(); }
 
 const std::string& Replica::damage() const { return parts_->self_check.damage(); }
 
+bool Replica::stranded() const { return parts_->self_check.stranded(); }
+
 const CheckpointMeta& Replica::history() const { return parts_->applier.history(); }
 
 Report Replica::report() const {
@@ -498,7 +501,8 @@ Report Replica::report() const {
           .moved = parts.node.moved(),
           .in_doubt = context.in_doubt && !parts.silenced,
           .left_behind = parts.node.left_behind(),
-          .hang = std::string(parts.status_sender.hangs().cause())};
+          .hang = std::string(parts.status_sender.hangs().cause()),
+          .time_doubt_ms = parts.roster.time().value_or(peers::Reading{}).doubt_ms};
 }
 
 }  // namespace tessera::replica

@@ -24,6 +24,7 @@ struct Identity {
   Run run;                       // Also seeds the replica's randomness.
   uint8_t pledged = kLogFormat;  // As in peers::Context.
   bool fresh = false;            // This incarnation has never run before.
+  uint16_t sale_key = 0;         // As in wire::Status.
 };
 
 struct Ports {
@@ -76,6 +77,7 @@ struct Report {
   bool in_doubt = false;     // Its state differs from a peer's, and no more replicas back its own.
   bool left_behind = false;  // Another copy of its files has taken their place.
   std::string hang;          // What has stopped working in it, if anything has.
+  UnixMs time_doubt_ms = 0;  // As in peers::Reading.
 
   // Its log starts past its state.
   [[nodiscard]] bool hollow() const { return first > applied + 1; }
@@ -118,6 +120,8 @@ class Replica {
   void check_state();
   // What that has found, or nothing.
   [[nodiscard]] const std::string& damage() const;
+  // Whether it has put a damaged state aside, and no peer can give it another.
+  [[nodiscard]] bool stranded() const;
 
   [[nodiscard]] Report report() const;
   // What it has applied, or is about to.

@@ -14,8 +14,9 @@ constexpr Duration kFreshOfferGap = 1ms;
 
 Readiness StatusSender::readiness() const {
   const Readiness proven = from_.node.readiness();
-  if (!hangs_.cause().empty()) return std::min(proven, Readiness::kMayVote);
-  if (proven < Readiness::kProven || context_.leader == kNoReplica) return proven;
+  if (hangs_.stuck()) return std::min(proven, Readiness::kMayVote);
+  if (proven < Readiness::kProven || context_.leader == kNoReplica || !hangs_.cause().empty())
+    return proven;
   const std::optional<Index> missed = roster_.commit_on_return();
   const Index applied = from_.applier.applied();
   const bool caught_up =
@@ -59,7 +60,8 @@ wire::Status StatusSender::status() const {
           .probes_against = from_.duty.probes_against(),
           .readiness = own,
           .damaged = context_.damaged,
-          .dispute = from_.agreement.dispute()};
+          .dispute = from_.agreement.dispute(),
+          .sale_key = context_.sale_key};
 }
 
 Duration StatusSender::strain() const {

@@ -51,7 +51,7 @@ class StatusSender {
   peers::Post& post_;
   Run run_;
   Sources from_;
-  Hangs hangs_{context_, from_.log, from_.applier};
+  Hangs hangs_{context_, roster_, from_.log, from_.applier};
 
   wire::Status sent_;
   Instant told_all_;

@@ -111,7 +111,8 @@ AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, uint64_t a
     const ByteView core = body->content.core();
     prefetch(core.data(), std::min(core.size(), kKiB));
   }
-  service.begin_entry({entry->index, entry->time, entry->stepped(), entry->format()});
+  service.begin_entry(
+      {entry->index, entry->time, entry->stepped(), entry->format(), entry->doubt_ms});
   Batcher batcher(service, *entry, applied);
   for (size_t i = 0; i < entry->held.size(); ++i) {
     BodyAnswers& answers = applied.bodies[i];

@@ -20,6 +20,7 @@ uint64_t Entry::hash_after(Chain previous) const {
   Bytes covered = encode(previous, chain.era, term, time, replier, bodies, membership);
   if (rules > 2) covered.push_back(rules);
   if (!ballots.empty()) Writer(covered).put(ballots);
+  if (doubt_ms != 0) Writer(covered).put(doubt_ms);
   return digest_of(covered).words[0];
 }
 

@@ -10,6 +10,7 @@ namespace tessera::wire {
 // With neither bodies nor members, it is a new term's no-op, or only tells the time.
 struct Entry {
   using Growable = void;
+  static constexpr size_t kFirstFields = 8;
   Term term{};
   UnixMs time = 0;
   ReplicaId replier = kNoReplica;
@@ -20,6 +21,7 @@ struct Entry {
   // this.
   uint8_t rules = 2;
   std::vector<Ballot> ballots;  // In a term's first: those that elected its leader.
+  uint32_t doubt_ms = 0;        // By how much the right time may be later. Not before format 5.
 
   // Its time is far past that of the entry before, and that gap brings no deadline nearer.
   static constexpr uint8_t kStepped = 0x80;
@@ -33,7 +35,7 @@ struct Entry {
   [[nodiscard]] bool valid(size_t group_size) const;
 };
 // What an entry takes on the wire, apart from its bodies, members and ballots.
-constexpr size_t kMaxEntryOverheadBytes = 29 + sizeof(Chain);
+constexpr size_t kMaxEntryOverheadBytes = 34 + sizeof(Chain);
 
 // An entry record, in the log and in catch-up: this byte, the entry, then each body's core. Format
 // 1 began with the term, which is never 0.

@@ -16,6 +16,11 @@ constexpr size_t kEventsInLoad = 64;
 constexpr size_t kHomesPerNote = 1024;
 constexpr size_t kMaxLeases = 16;
 
+template <class... Commands>
+bool is_one_of(ByteView command) {
+  return ((api::tag_of(command) == boost::mp11::mp_find<api::Command, Commands>::value) || ...);
+}
+
 uint64_t size_of(const inventory::Event& event, uint64_t requests) {
   constexpr uint64_t kChangeBytes = 15;
   constexpr uint64_t kResultBytes = 30;
@@ -35,6 +40,7 @@ Custody::Custody(state::Store& store, tenants::Group& group, ByteView secret)
 void Custody::pass_time(const EntryStart& entry) {
   tenants::Group& group = holdings_.group;
   holdings_.tenants.set_format(entry.format);
+  doubt_ms_ = entry.doubt_ms;
   const UnixMs before = group.time();
   const bool stands_still =
       entry.time < before || (entry.stepped && holdings_.tenants.has_live_holds());
@@ -48,6 +54,22 @@ void Custody::pass_time(const EntryStart& entry) {
   if (!stands_still || quirk::kNoStandstills.in(entry.format)) return;
   const Position at = position_of(entry.index, 0) + group.position_lead();
   holdings_.standstills.add({api::group_scope(group_), {at - 1, before}, {at, entry.time}});
+}
+
+bool Custody::turns_on_the_time(const Request& request, UnixMs time) const {
+  const inventory::Event* event = holdings_.tenants.seats_of(request.scope);
+  if (event == nullptr || !is_one_of<api::HoldSeats, api::HoldBest, api::HoldStanding,
+                                     api::ReadAvailability, api::Archive>(request.command)) {
+    return false;
+  }
+  const inventory::EventState& state = event->state();
+  const auto changes = [&](UnixMs opens_at, UnixMs closes_at) {
+    return state.sale_at(time, opens_at, closes_at) !=
+           state.sale_at(time + doubt_ms_, opens_at, closes_at);
+  };
+  return changes(0, 0) || std::ranges::any_of(state.channels().by_name(), [&](const auto& named) {
+           return changes(named.second.opens_at, named.second.closes_at);
+         });
 }
 
 void Custody::rewind(uint64_t ms, UnixMs now) {

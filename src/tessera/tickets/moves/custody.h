@@ -66,6 +66,8 @@ class Custody {
     }
     if (is_step(request)) [[unlikely]]
       return encode(write(request, stamp));
+    if (doubt_ms_ > 0 && turns_on_the_time(request, stamp.time)) [[unlikely]]
+      return encode(api::Result{whereabouts(request.scope)});
     return std::nullopt;
   }
   // What any other write does if its ID is new, for Tenant::apply.
@@ -84,6 +86,8 @@ class Custody {
     if (!serves(request.scope, tenant != nullptr ? tenant->record() : nullptr, stamp,
                 holdings_.group.format()) &&
         !quirk::kNoMoves.in(request.format))
+      return sink.answer(stamp, encode(api::Result{whereabouts(request.scope)}));
+    if (doubt_ms_ > 0 && turns_on_the_time(request, stamp.time)) [[unlikely]]
       return sink.answer(stamp, encode(api::Result{whereabouts(request.scope)}));
     if (claims(request)) return read_placement(request, stamp, sink);
     holdings_.group.read(tenant != nullptr ? &tenant->show(request.scope) : nullptr, request, stamp,
@@ -167,6 +171,9 @@ class Custody {
     stamp = known->shown(stamp, format);
     return true;
   }
+  // Whether it asks if a sale is open that opens or closes within the entry's doubt about the time.
+  // Its client is then told that the event is here, and so asks again.
+  [[nodiscard]] bool turns_on_the_time(const Request& request, UnixMs time) const;
   // Log time has stepped back.
   void rewind(uint64_t ms, UnixMs now);
   [[nodiscard]] bool sells(const Residence& known) const {
@@ -206,6 +213,7 @@ class Custody {
   Estate estate_{holdings_};
   std::vector<std::string> stalls_;
   bool awaits_receipt_ = false;
+  uint32_t doubt_ms_ = 0;  // This entry's.
 };
 
 }  // namespace tessera::moves
