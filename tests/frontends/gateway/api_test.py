@@ -208,8 +208,10 @@ class Operations(ClusterTest):
         body = {"name": "keyed", "manifest": small_manifest()}
         first = self.operator.post("/v1/events", body, "create")
         self.assertEqual(self.operator.post("/v1/events", body, "create").text, first.text)
-        reused = self.operator.post("/v1/events", body | {"name": "other"}, "create")
+        reused = self.operator.post("/v1/events", body | {"expected_demand": 5}, "create")
         self.assertEqual(reused.problem, (422, "id_reused", "not_done"))
+        second = self.operator.post("/v1/events", body | {"name": "keyed too"}, "create")
+        self.assertNotEqual(second["event"], first["event"])
 
     def test_a_stream_resumes_without_a_gap(self) -> None:
         event = self.create()
