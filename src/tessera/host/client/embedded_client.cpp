@@ -256,7 +256,9 @@ Instant EmbeddedClient::poll(bool readable) {
   const bool retried = !parts_->refused.empty();
   parts_->survey.note_poll();
   const Instant routes_due = parts_->routes.poll(readable);
-  const Instant next = std::min(routes_due, parts_->survey.due());
+  const Instant next = std::min({routes_due, parts_->survey.due(), parts_->pacing.due()});
+  // If it ends any, `next` has passed, so what their callbacks submit is sent at once.
+  if (parts_->pacing.due() != kNever) parts_->pacing.expire(net::now());
   parts_->ids.end_burst();
   if (parts_->refused.empty()) return next;
   const bool in_vain = retried && std::ranges::all_of(parts_->refused, [](const auto& refusal) {

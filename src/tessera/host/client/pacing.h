@@ -17,7 +17,13 @@ class Pacing {
   explicit Pacing(Submitter below) : below_(std::move(below)) {}
 
   // A CreateEvent may wait, and then has no ID yet. Any other request goes at once.
+  // While it waits, its timeout counts only from the group's last answer to a creation.
   RequestId submit(Request request, Callback done);
+
+  // Ends the waiting creations whose timeouts have passed. They are never sent.
+  void expire(Instant now);
+  // No later than when `expire` has something to do.
+  [[nodiscard]] Instant due() const { return due_; }
 
  private:
   struct Waiting {
@@ -29,13 +35,17 @@ class Pacing {
     uint64_t bytes = 0;  // Under way.
     Instant answered = Instant::min();
     std::deque<Waiting> waiting;
+
+    [[nodiscard]] Duration time_left(const Waiting& one, Instant now) const;
   };
 
   RequestId send(Queue& queue, Request request, Callback done);
+  void watch(Duration left, Instant now) { due_ = now + std::min(left, due_ - now); }
   void release(Queue& queue, bool all);
 
   Submitter below_;
   std::map<GroupId, Queue> queues_;
+  Instant due_ = kNever;
 };
 
 }  // namespace tessera::client
