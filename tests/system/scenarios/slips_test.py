@@ -108,6 +108,9 @@ def test_a_flag_without_its_value_swallows_no_other():
         promise(done.returncode >= 100 and "value is missing" in done.stderr, flags)
     assert cluster.json("availability", "gala")["total"]["held"] == 0
     cluster("hold", "gala", "--buyer", 1, "--best", 1, "--key=--json", "--payload", "--other")
+    hold = ("hold", "gala", "--buyer", 1, "--best", 1, "--payload=--json")
+    promise(cluster(*hold, "--json", check=False).stdout.startswith("{"), "a joined value")
+    promise(cluster(*hold, "--key", "--json", check=False).returncode >= 100, "beside a joined one")
 
 
 def test_an_export_keeps_bytes_that_are_not_utf_8():

@@ -30,17 +30,27 @@ void make_numbers_decimal(CLI::App& command) {
   for (CLI::App* below : command.get_subcommands({})) make_numbers_decimal(*below);
 }
 
+bool is_joined(const CLI::Option& option, const std::string& value,
+               std::span<const char* const> words) {
+  return std::ranges::any_of(words, [&](const std::string& word) {
+    if (!word.starts_with('-') || !word.ends_with(value)) return false;
+    const std::string start = word.substr(0, word.size() - value.size());
+    return start.ends_with('=') ? option.check_name(start.substr(0, start.size() - 1))
+                                : start.size() == 2 && option.check_name(start);
+  });
+}
+
 // The parser takes any word as a value. With KEY unset, `--key $KEY --dry-run` would be no dry run.
 void refuse_flags_as_values(CLI::App& command, std::span<const char* const> words) {
-  const auto check = [&command, words](const std::string& value) -> std::string {
-    const bool stood_alone = std::ranges::find(words, value) != words.end();
-    const std::string name = value.substr(0, value.find('='));
-    if (!stood_alone || !name.starts_with('-') || command.get_option_no_throw(name) == nullptr)
-      return {};
-    return fmt::format("its value is missing. If that is '{}', join the two with =", value);
-  };
   for (CLI::Option* option : command.get_options()) {
-    if (option->nonpositional() && option->get_items_expected_max() > 0) option->check(check);
+    if (!option->nonpositional() || option->get_items_expected_max() == 0) continue;
+    option->check([&command, option, words](const std::string& value) -> std::string {
+      const std::string name = value.substr(0, value.find('='));
+      if (!name.starts_with('-') || command.get_option_no_throw(name) == nullptr ||
+          std::ranges::find(words, value) == words.end() || is_joined(*option, value, words))
+        return {};
+      return fmt::format("its value is missing. If that is '{}', join the two with =", value);
+    });
   }
   for (CLI::App* below : command.get_subcommands({})) refuse_flags_as_values(*below, words);
 }
