@@ -21,6 +21,15 @@ From 14945a9, `sold_out` and `name_taken` also have another `title`.
 
 These were judged by reading, and not built.
 
+**Why no fix exists.** A retry's answer can depend only on the request and on what the cluster has stored. Take one cluster of d131133, in format 2, and one keyed import that does not match its event.
+
+1. Send it through a gateway of d131133. The `detail` lists the differences (`catalogue.cpp:152` there).
+2. Or send it through a gateway of 620845a, as during that upgrade. The answer has no `detail` (`catalogue.cpp:178` there).
+
+Both send the same command under the same ID, and the group stores the same refusal, which is a status and a stamp. Nothing stored says which gateway asked.
+So a later gateway gives both retries the same bytes, and one of the two differs from its first answer. An `invalid` amendment is the same (lines 184 and 216).
+Today's gateway agrees with 620845a and 0.3.0. Agreeing with d131133 would move the fault to the callers of those two releases.
+
 **In 0.3.0** the promise covers every field but `title` and `detail`, and the fix above is deleted.
 
 **Test.** `scenarios.upgrade.a_retry_gets_what_d131133_gave_but_for_its_wording`.
