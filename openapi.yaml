@@ -1395,6 +1395,9 @@ components:
               name: {type: string}
               tier: {type: string}
               capacity: {type: integer}
+              more:
+                type: boolean
+                description: It is no total, though it has the name and the size of a section
         decimals:
           type: integer
           minimum: 0

@@ -27,6 +27,26 @@ def test_json_passes_the_checks_of_a_spreadsheet():
             promise((status, answer.get("outcome")) == (400, "not_done"), (bad, answer))
 
 
+def test_an_events_own_manifest_loads_again():
+    web = Cluster.up(replicas=1).gateway()
+    venue = ("section,row,first seat,last seat,standing,price\n"
+             "Floor,A,1,10,,5\nFloor,B,1,10,,5\nFloor,,,,20 more,5\nBox,A,1,3,,5\nBox,,,,7,5\n")
+    assert web("POST", "/v1/imports?name=gala", venue)[0] == 201
+    # The box's seats grow to its pool's size.
+    assert web("POST", "/v1/events/gala/imports", venue + "Box,B,1,4,,5\n")[1]["added_seats"] == 4
+    own = web("GET", "/v1/events/gala/manifest")[1]["manifest"]
+    answer = web("POST", "/v1/events/gala/seats?dry_run=true", {"manifest": own})[1]
+    promise(answer.get("added_standing") == 0, answer)
+    status, answer = web("POST", "/v1/events", {"name": "again", "manifest": own})
+    promise(status == 201, answer)
+    promise(web("GET", "/v1/events/again/manifest")[1]["manifest"] == own, "it has changed")
+
+    unmarked = {name: value for name, value in own["pools"][0].items() if name != "more"}
+    for total in (unmarked, unmarked | {"name": "Total", "more": True}):
+        answer = web("POST", "/v1/events", {"name": "x", "manifest": own | {"pools": [total]}})[1]
+        promise("looks like a total" in answer.get("detail", ""), answer)
+
+
 def test_a_retried_addition_outlasts_the_stating_of_decimals():
     cluster = Cluster.up(replicas=1, flags=("--log-format", 4))
     web = cluster.gateway()

@@ -122,7 +122,8 @@ TEST(Manifest, ReadsBackWhatWasWritten) {
   write_manifest(out, manifest);
   const Value value = parse(to_text(out));
   Fields fields(value);
-  EXPECT_EQ(read_manifest(fields), manifest);
+  std::set<std::string> more_pools;
+  EXPECT_EQ(read_manifest(fields, more_pools), manifest);
   EXPECT_NO_THROW(fields.finish());
 }
 

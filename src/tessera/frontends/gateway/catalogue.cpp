@@ -48,10 +48,12 @@ Draft read_json(const Call& call) {
   if (!call.event) read_placement(body, draft.event);
   if (!body.has("manifest")) throw json::Error("manifest is required");
   api::Manifest listed;
-  body.object("manifest", [&](json::Fields& fields) { listed = json::read_manifest(fields); });
+  std::set<std::string> more_pools;
+  body.object("manifest",
+              [&](json::Fields& fields) { listed = json::read_manifest(fields, more_pools); });
   body.finish();
-  draft.import = manifest::import_manifest(std::move(listed),
-                                           call.event ? &call.event->index.manifest() : nullptr);
+  draft.import = manifest::import_manifest(
+      std::move(listed), call.event ? &call.event->index.manifest() : nullptr, more_pools);
   return draft;
 }
 

@@ -1,3 +1,3 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS json GLOBAL)
 
-tessera_module(json USES api LIBS Boost::json PRIVATE_LIBS absl::strings absl::time fmt::fmt)
+tessera_module(json USES api compare LIBS Boost::json PRIVATE_LIBS absl::strings absl::time fmt::fmt)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "tessera/tickets/compare/namesakes.h"
 #include "tessera/tickets/json/build.h"
 
 namespace tessera::json {
@@ -78,7 +79,7 @@ api::Terms read_terms(Fields& fields) {
   return terms;
 }
 
-api::Manifest read_manifest(Fields& fields) {
+api::Manifest read_manifest(Fields& fields, std::set<std::string>& more_pools) {
   api::Manifest manifest;
   fields.each("tiers", [&](Fields& tier) {
     // Checked here because each row searches the tiers.
@@ -97,6 +98,7 @@ api::Manifest read_manifest(Fields& fields) {
   fields.each("pools", [&](Fields& pool) {
     manifest.pools.push_back({std::string(pool.text("name")), read_tier(pool, manifest.tiers),
                               pool.number<uint32_t>("capacity")});
+    if (pool.flag("more")) more_pools.insert(manifest.pools.back().name);
   });
   fields.each("channels", [&](Fields& channel) {
     // Checked here because each share searches the pools.
@@ -131,10 +133,12 @@ void write_manifest(Object& out, const api::Manifest& manifest) {
       for (const std::string& seat : row.seats) seats.emplace_back(utf8_only(seat));
     });
   });
+  const std::set<std::string> namesakes = compare::namesake_pools(manifest);
   put_objects(out, "pools", manifest.pools, [&](Object& item, const api::Pool& pool) {
     item["name"] = utf8_only(pool.name);
     item["tier"] = utf8_only(manifest.tiers[pool.tier].name);
     item["capacity"] = pool.capacity;
+    if (namesakes.contains(pool.name)) item["more"] = true;
   });
   write_terms(out["terms"].emplace_object(), manifest.terms);
   write_channels(out, manifest.channels, manifest.pools, true);

@@ -1,13 +1,16 @@
 // A manifest's JSON form, in which tiers go by name. What is written can be read back.
 #pragma once
 
+#include <set>
+
 #include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/json/fields.h"
 
 namespace tessera::json {
 
 // These throw Error. They check the form, and api::validate checks the content.
-api::Manifest read_manifest(Fields& fields);
+// `more_pools` gets the names of the pools that say that they are no total.
+api::Manifest read_manifest(Fields& fields, std::set<std::string>& more_pools);
 api::Terms read_terms(Fields& fields);
 
 // These add fields to `out`.

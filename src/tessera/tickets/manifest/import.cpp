@@ -490,11 +490,12 @@ Import import_csv(std::string_view text, const ImportOptions& options) {
   return import;
 }
 
-Import import_manifest(api::Manifest manifest, const api::Manifest* event) {
+Import import_manifest(api::Manifest manifest, const api::Manifest* event,
+                       const std::set<std::string>& more_pools) {
   Import import{.manifest = std::move(manifest)};
   review_places(event, import);
   if (!import.was_read_whole()) return import;
-  review_totals(event, import);
+  review_totals(event, more_pools, import);
   if (!import.problems.empty()) import.older_readings.push_back(import.manifest);
   return import;
 }

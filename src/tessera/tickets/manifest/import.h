@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "tessera/tickets/api/manifest.h"
 
@@ -64,6 +65,8 @@ struct Import {
 // Takes any bytes. It changes nothing anywhere, so a dry run is this call alone.
 Import import_csv(std::string_view text, const ImportOptions& options = {});
 // The same for a manifest that came in another form. `event` is as in ImportOptions.
-Import import_manifest(api::Manifest manifest, const api::Manifest* event = nullptr);
+// `more_pools` names those that it says are no total, as a spreadsheet does with "more".
+Import import_manifest(api::Manifest manifest, const api::Manifest* event,
+                       const std::set<std::string>& more_pools);
 
 }  // namespace tessera::manifest

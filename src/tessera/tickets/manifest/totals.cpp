@@ -7,7 +7,7 @@
 #include <map>
 #include <set>
 
-#include "tessera/tickets/compare/likeness.h"
+#include "tessera/tickets/compare/namesakes.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/text.h"
 
@@ -261,20 +261,18 @@ void Totals::finish(const api::Manifest* event, Import& import) const {
   }
 }
 
-void review_totals(const api::Manifest* event, Import& import) {
-  absl::flat_hash_map<std::string, uint64_t> seats;
-  for (const api::Section& section : import.manifest.sections) {
-    uint64_t& count = seats[compare::likeness(section.name)];
-    for (const api::Row& row : section.rows) count += row.seats.size();
-  }
+void review_totals(const api::Manifest* event, const std::set<std::string>& more_pools,
+                   Import& import) {
+  const std::set<std::string> namesakes = compare::namesake_pools(import.manifest);
   for (const api::Pool& pool : import.manifest.pools) {
     if (event != nullptr && std::ranges::count(event->pools, pool.name, &api::Pool::name) > 0)
       continue;
-    if (seats[compare::likeness(pool.name)] == pool.capacity || names_total(words_of(pool.name))) {
+    const bool is_called_so = names_total(words_of(pool.name));
+    if (is_called_so || (namesakes.contains(pool.name) && !more_pools.contains(pool.name))) {
       doubt(import, 0,
             fmt::format("the pool {} looks like a total; delete it, or if it has places of its "
-                        "own, rename it",
-                        quoted(pool.name)));
+                        "own, {}",
+                        quoted(pool.name), is_called_so ? "rename it" : "give it \"more\": true"));
     }
   }
 }

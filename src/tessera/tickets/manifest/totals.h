@@ -33,7 +33,9 @@ class Totals {
 };
 
 // For a manifest that a program wrote, and that has no lines: notes a doubt for each new pool whose
-// name says that it is a total, or that has both the name and the size of a section.
-void review_totals(const api::Manifest* event, Import& import);
+// name says that it is a total, or that has both the name and the size of a section and is not
+// among `more_pools`.
+void review_totals(const api::Manifest* event, const std::set<std::string>& more_pools,
+                   Import& import);
 
 }  // namespace tessera::manifest
