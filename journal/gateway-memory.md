@@ -32,6 +32,8 @@ With 1,024 at once they take 55 and 170 MiB (one run each).
 | Wait in order | A good peer would wait ten seconds behind 10,000 stalled ones |
 | **Wait, newest first, and close one that has had a second** | Chosen. The price: a lasting flood of over 1,024 stalled handshakes a second competes with new connections. Open ones are not touched |
 
+That choice cut off slow pools, and was [replaced](bugs/tls-handshakes-no-longer-take-turns.md).
+
 ## Options
 
 | Option | Why not |

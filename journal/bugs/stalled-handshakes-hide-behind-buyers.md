@@ -8,4 +8,6 @@ An outside tester (a model) found it while trying the fixes for 0.4.0.
 
 **Fix.** Only a finish at the head of the line counts.
 
-**Test.** `scenarios.crowds.buyers_do_not_shield_stalled_handshakes`.
+That rule has since been [replaced](tls-handshakes-no-longer-take-turns.md).
+
+**Test.** `scenarios.tls.stalled_handshakes_hold_up_no_buyer`.

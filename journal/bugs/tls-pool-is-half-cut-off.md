@@ -9,4 +9,6 @@ An outside tester (a model) found it in 0.3.0. Its script was `gateway-8`.
 **Fix.** The oldest is closed only if, for 1 s, none has finished that had connected before all the others.
 Letting any finish count [locked buyers out](stalled-handshakes-hide-behind-buyers.md). Another rule closed a handshake which a much later one had overtaken. It failed the test on a busy machine, in two forms: turns go to the newest first, and a caller that is preempted can finish a new handshake at once. It was removed.
 
-**Test.** `scenarios.crowds.a_pool_may_work_through_its_handshakes_in_turn`. `test_stalled_handshakes` still shows the other side.
+That rule has since been [replaced](tls-handshakes-no-longer-take-turns.md).
+
+**Test.** `scenarios.tls.a_pool_may_send_all_its_hellos_before_it_finishes_any`.

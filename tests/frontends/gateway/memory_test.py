@@ -25,7 +25,7 @@ LARGEST_BODY = 64 * MIB
 ARRAY = b"[" + b"0," * (LARGEST_BODY // 2 - 2) + b"0]"
 PEERS = int(os.environ.get("TESSERA_PEERS", 800))
 # As in docs/gateway.md.
-CONNECTION_BYTES, HANDSHAKES = 32 << 10, 1024
+CONNECTION_BYTES, TLS_CONNECTION_BYTES, SPLIT_HELLOS_BYTES = 32 << 10, 128 << 10, 64 * MIB
 
 
 def status_bytes(pid: int, name: str) -> int:
@@ -174,12 +174,14 @@ class Memory(ClusterTest):
         hello = ssl.MemoryBIO()
         with suppress(ssl.SSLWantReadError):
             context.wrap_bio(ssl.MemoryBIO(), hello, server_hostname="127.0.0.1").do_handshake()
-        peers = max(PEERS, 4 * HANDSHAKES)
+        peers = max(PEERS, 4096)
         flags = [*tls, "--request-timeout-ms", 1000 * PATIENCE_S]
-        for what, said, most in [("after a byte", b"\x16", 80), ("after a hello", hello.read(), 96),
-                                 ("in the longest hello", b"\x16\3\1\0\4\1\2\0\0", 288)]:
+        usual = peers * TLS_CONNECTION_BYTES // 2
+        for what, said, most in [
+                ("after a byte", b"\x16", usual), ("after a hello", hello.read(), usual),
+                ("in the longest hello", b"\x16\3\1\0\4\1\2\0\0", 2 * SPLIT_HELLOS_BYTES)]:
             with self.subTest(), \
-                    self.measured(f"{peers} stalled {what}", most * MIB, *flags) as caller:
+                    self.measured(f"{peers} stalled {what}", most, *flags) as caller:
                 caller.tls = context
                 for _ in range(peers):
                     self.peers.enter_context(connect(caller)).sendall(said)

@@ -6,15 +6,12 @@ import resource
 import select
 import signal
 import socket
-import ssl
 import threading
 import time
-from contextlib import suppress
-from pathlib import Path
 
 import scenario
 from rig import Cluster, Web
-from scenario import PATIENCE_S, eventually, promise, system
+from scenario import PATIENCE_S, eventually, promise
 
 GALA = "/v1/events/gala"
 HOLD = {"buyer": "1", "best": {"count": 1}}
@@ -221,70 +218,6 @@ def test_a_slow_upload_hears_its_refusal():
 
     seller = Web(web.port, (cluster.folder / "keys/sale.token").read_text().strip())
     promise(seller("POST", "/v1/imports?name=big", slowly())[0] == 403, "it got no answer")
-
-
-def with_tls():
-    """Starts a gateway, and returns a context that trusts it."""
-    cluster = with_gala()
-    system("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=t",
-           "-keyout", "tls.key", "-out", "tls.crt", capture_output=True)
-    cluster.spawn("gateway", "gateway", "--config", cluster.file, "--threads", 2, *PATIENT,
-                  "--tls-cert", "tls.crt", "--tls-key", "tls.key")
-    eventually(lambda: "listening" in Path(cluster.folder, "gateway.out").read_text())
-    context = ssl.create_default_context(cafile="tls.crt")
-    context.check_hostname = False
-    return context
-
-
-def test_buyers_do_not_shield_stalled_handshakes():
-    context = with_tls()
-
-    def stall():
-        peer = socket.create_connection(("127.0.0.1", 8080))
-        peer.sendall(b"\x16\3\1")
-        return peer
-
-    # The buyers have the last turns, and one finishes every 100 ms while more peers wait.
-    stalled = [stall() for _ in range(824)]
-    buyers = [context.wrap_socket(socket.create_connection(("127.0.0.1", 8080)),
-                                  do_handshake_on_connect=False) for _ in range(200)]
-    for buyer in buyers:
-        buyer.setblocking(False)
-        with suppress(ssl.SSLWantReadError):
-            buyer.do_handshake()
-    stalled += [stall() for _ in range(1200)]
-    for buyer in buyers:
-        if select.select(stalled[:100], [], [], 0.1)[0]:
-            return
-        with suppress(OSError):
-            buyer.do_handshake()
-    promise(False, "those that stalled kept their turns")
-
-
-def test_a_pool_may_work_through_its_handshakes_in_turn():
-    context = with_tls()
-    pool = [context.wrap_socket(socket.create_connection(("127.0.0.1", 8080)),
-                                do_handshake_on_connect=False) for _ in range(1400)]
-
-    def finish(peer):
-        peer.settimeout(PATIENCE_S)
-        with suppress(OSError):
-            peer.do_handshake()
-            peer.sendall(b"GET /healthz HTTP/1.1\r\nHost: t\r\n\r\n")
-            return peer.recv(12) == b"HTTP/1.1 200"
-        return False
-
-    # Some wait for their turns all the while, and it finishes one every 10 ms.
-    finished = []
-    for number, peer in enumerate(pool):
-        peer.setblocking(False)
-        with suppress(ssl.SSLWantReadError):
-            peer.do_handshake()
-        if number >= 1000 and number % 2 == 0:
-            finished.append(finish(pool[len(finished)]))
-            time.sleep(0.01)
-    finished += map(finish, pool[len(finished):])
-    promise(all(finished), f"{finished.count(False)} were cut off")
 
 
 def test_a_replica_that_answers_late_is_not_shown_as_down():

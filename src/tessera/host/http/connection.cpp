@@ -20,19 +20,21 @@ constexpr Duration kLingerTime = 1s;
 // Some callers read nothing until they have sent the whole body, so one that was refused gets as
 // long as it would have had. This is more than any body that is taken.
 constexpr size_t kMostDiscardedBytes = 128 * kMiB;
+// What OpenSSL sets aside when a hello announces the greatest length.
+constexpr size_t kLongestHelloBytes = 176 * kKiB;
 
 void release(std::string& text) { std::string().swap(text); }
 
 class Connection final : public Watcher,
                          public Exchange,
                          public Closable,
-                         public Handshakes::Peer,
                          public std::enable_shared_from_this<Connection> {
  public:
   Connection(Site& site, os::Descriptor socket, Places::Ticket ticket)
       : site_(site),
         stream_(std::in_place, std::move(socket), site.tls),
         alarm_(site.loop.make_alarm([this] { on_alarm(); })),
+        hello_claim_(&site.split_hellos),
         ticket_(ticket) {}
 
   ~Connection() override {
@@ -100,9 +102,9 @@ class Connection final : public Watcher,
 
   void close() override {
     if (state_ == State::kClosed) return;
-    if (state_ == State::kStarting) site_.handshakes.leave(ticket_);
     enter(State::kClosed, std::nullopt);
     stream_.reset();
+    hello_claim_.set(0);
     peer_has_closed_ = true;
     leave();
     // This turn may still have an event for it.
@@ -188,21 +190,17 @@ class Connection final : public Watcher,
     if (more) go_on_soon();
   }
 
-  void on_turn() override { shake_hands(); }
-  void on_ousted() override { close(); }
-
+  // No handshake waits for another, since a slow peer cannot be told from one that has stalled.
+  // Each fits its connection's memory, unless it stops within a hello.
   void shake_hands() {
     if (site_.tls == nullptr) return await_request();
-    // A peer that has sent nothing needs no turn.
+    // A peer that has sent nothing needs no memory for TLS.
     if (stream_->may_have_input()) spoke_ = true;
     if (!spoke_) return;
-    if (!site_.handshakes.enter(ticket_, *this)) return;
-    if (stream_->start()) {
-      site_.handshakes.finish(ticket_);
-      await_request();
-    } else if (stream_->ended()) {
+    hello_claim_.set(0);
+    if (stream_->start()) return await_request();
+    if (stream_->ended() || (stream_->within_hello() && !hello_claim_.grow_to(kLongestHelloBytes)))
       close();
-    }
   }
 
   // For input that has had its event already. Not at once, since a handler may be on the stack.
@@ -483,6 +481,7 @@ class Connection final : public Watcher,
   size_t discarded_bytes_ = 0;
   std::function<void()> written_;
   std::unique_ptr<Alarm> alarm_;
+  Claim hello_claim_;
   const Places::Ticket ticket_;
 };
 

@@ -4,7 +4,6 @@
 #include <unordered_map>
 
 #include "tessera/host/http/event_loop.h"
-#include "tessera/host/http/handshakes.h"
 #include "tessera/host/http/places.h"
 #include "tessera/host/http/server.h"
 #include "tessera/host/http/stream.h"
@@ -25,7 +24,7 @@ struct Site {
   Limits limits;
   Places& places;
   const Tls* tls = nullptr;
-  Handshakes handshakes;
+  Room& split_hellos;
   // These run once a connection has closed, and once its handler has let go of it too.
   std::function<void()> on_closed;
   std::function<void()> on_gone;

@@ -33,7 +33,9 @@ size_t count_places(const ServerOptions& options) {
   // For the loops, and the handlers' own sockets and files.
   const size_t others = std::min(kMaxLeaving + 64 + 16 * options.threads, descriptors / 2);
   const size_t bytes_each = options.key_file.empty() ? kConnectionBytes : kTlsConnectionBytes;
-  return std::min({options.limits.max_connections + kSparePlaces, descriptors - others,
+  // Until its request has come, a buyer looks like any viewer that was turned away and tries again.
+  const size_t spare = kSparePlaces + options.limits.max_connections / 4;
+  return std::min({options.limits.max_connections + spare, descriptors - others,
                    os::usable_memory_bytes() / 4 / bytes_each});
 }
 
@@ -61,13 +63,9 @@ struct Counts {
 class Worker {
  public:
   Worker(Background& background, const ServerOptions& options, Places& places, const Tls* tls,
-         Counts& counts, const HandlerFactory& make_handler)
+         Room& split_hellos, Counts& counts, const HandlerFactory& make_handler)
       : loop_(&background),
-        site_{loop_,
-              options.limits,
-              places,
-              tls,
-              {loop_, std::max<size_t>(1, kMaxHandshakes / options.threads)}},
+        site_{loop_, options.limits, places, tls, split_hellos},
         handler_(make_handler(loop_)) {
     site_.handler = handler_.get();
     site_.on_closed = [&counts] { --counts.open; };
@@ -131,7 +129,7 @@ struct Server::Parts final : Watcher {
     listen();
     for (size_t i = 0; i < options.threads; ++i) {
       workers.push_back(std::make_unique<Worker>(background, options, places, tls ? &*tls : nullptr,
-                                                 counts, make_handler));
+                                                 split_hellos, counts, make_handler));
     }
     EventLoop& loop = workers.front()->loop();
     loop.add(listener.get(), *this);
@@ -191,6 +189,7 @@ struct Server::Parts final : Watcher {
   const size_t place_count;
   Places places;
   std::optional<Tls> tls;
+  Room split_hellos{kSplitHellosBytes};
   Counts counts;
   std::vector<std::unique_ptr<Worker>> workers;
   Background background;  // After the workers, because its last work posts to their loops.

@@ -11,11 +11,11 @@ constexpr size_t kMaxHeadBytes = 8 * kKiB;
 // A large body earns this much more time than `request_timeout`.
 constexpr size_t kBodyBytesPerExtraSecond = 256 * kKiB;
 
-// The most that a connection takes outside the rooms, and outside its handshake.
+// The most that a connection takes outside the rooms.
 constexpr size_t kConnectionBytes = 32 * kKiB;
 constexpr size_t kTlsConnectionBytes = 128 * kKiB;
-// TLS handshakes that run at once. One takes some 50 KiB, or 250 with the longest greeting.
-constexpr size_t kMaxHandshakes = 1024;
+// The room for TLS hellos that come in several records, while the rest is awaited.
+constexpr size_t kSplitHellosBytes = 64 * kMiB;
 
 struct Limits {
   // Those that are known: see Places. Fewer if descriptors or memory are short.

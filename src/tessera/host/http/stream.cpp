@@ -11,11 +11,17 @@
 
 #include <array>
 
+#include "tessera/base/bytes.h"
 #include "tessera/base/check.h"
 #include "tessera/host/config/text_file.h"
 
 namespace tessera::http {
 namespace {
+
+// What a client may send in its handshake. OpenSSL keeps up to seven times a hello's size for as
+// long as the connection lasts. A hello with a post-quantum key has about 2 KiB, and may come
+// twice.
+constexpr size_t kMaxHandshakeBytes = 8 * kKiB;
 
 // Also clears this thread's errors, which would otherwise be blamed on its next connection.
 const char* take_tls_error() {
@@ -80,7 +86,7 @@ struct Stream::Bio {
 
   static int read(BIO* bio, char* into, size_t size, size_t* got) {
     Stream& stream = stream_of(bio);
-    *got = stream.receive({into, size});
+    *got = stream.receive_for_tls({into, size});
     if (*got == 0 && !stream.ended()) BIO_set_retry_read(bio);
     return *got > 0 ? 1 : 0;
   }
@@ -152,6 +158,14 @@ size_t Stream::receive(std::span<char> into) {
   return std::max<ssize_t>(got, 0);
 }
 
+size_t Stream::receive_for_tls(std::span<char> into) {
+  if (!handshake_bytes_left_) return receive(into);
+  if (*handshake_bytes_left_ == 0) return broken_ = true, 0;
+  const size_t got = receive(into.first(std::min(into.size(), *handshake_bytes_left_)));
+  *handshake_bytes_left_ -= got;
+  return got;
+}
+
 size_t Stream::send(std::string_view first, std::string_view second) {
   if (broken_) return 0;
   std::array<iovec, 2> pieces{{{const_cast<char*>(first.data()), first.size()},
@@ -184,8 +198,15 @@ bool Stream::start() {
   if (ssl_ == nullptr) {
     begin_tls();
     SSL_set_accept_state(ssl_);
+    handshake_bytes_left_ = kMaxHandshakeBytes;
   }
-  return succeeds(SSL_do_handshake);
+  if (!succeeds(SSL_do_handshake)) return false;
+  handshake_bytes_left_.reset();
+  return true;
+}
+
+bool Stream::within_hello() const {
+  return ssl_ != nullptr && SSL_get_state(ssl_) == TLS_ST_SR_CLNT_HELLO;
 }
 
 bool Stream::may_have_input() const {
@@ -195,7 +216,10 @@ bool Stream::may_have_input() const {
 size_t Stream::read(std::span<char> into) {
   if (ssl_ == nullptr) return receive(into);
   size_t got = 0;
-  return may_have_input() && succeeds(SSL_read_ex, into.data(), into.size(), &got) ? got : 0;
+  if (may_have_input() && succeeds(SSL_read_ex, into.data(), into.size(), &got)) return got;
+  // OpenSSL refuses to renegotiate, but only once it has kept the whole of the new hello.
+  if (within_hello()) broken_ = true;
+  return 0;
 }
 
 void Stream::write(std::string_view& first, std::string_view& second) {

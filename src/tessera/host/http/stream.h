@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -48,6 +49,9 @@ class Stream {
   bool finish();
 
   [[nodiscard]] bool may_have_input() const;
+  // A client's hello has announced its length, and more of its records are to come. A hello in one
+  // record never shows so, however slowly it arrives.
+  [[nodiscard]] bool within_hello() const;
   // The peer has closed its side, though there may be input left.
   [[nodiscard]] bool hung_up() const { return hung_up_; }
   // Nothing more can be read.
@@ -62,6 +66,7 @@ class Stream {
 
   void begin_tls();
   size_t receive(std::span<char> into);
+  size_t receive_for_tls(std::span<char> into);
   size_t send(std::string_view first, std::string_view second);
   // Makes an OpenSSL call, and notes how it failed.
   template <class... Arguments>
@@ -69,6 +74,7 @@ class Stream {
 
   os::Descriptor socket_;
   int error_ = 0;
+  std::optional<size_t> handshake_bytes_left_;  // Only during a server's handshake.
   bool readable_ = false;
   bool hung_up_ = false;
   bool ended_ = false;
