@@ -14,4 +14,6 @@ A second outside tester (a model) got round that with an event that had moved to
 
 That tester also found that a dead group kept the one room full, so a group that was 140 ms away, or failing over, had 20% of its holds refused. Each group may now fill three quarters of what the others leave.
 
-**Tests.** `scenarios.crowds.a_silent_group_leaves_room_for_the_others_buyers`, and the three after it.
+The guess at the group then [blamed a healthy one](healthy-group-is-blamed-for-a-moved-event.md).
+
+**Tests.** `scenarios.crowds.a_silent_group_leaves_room_for_the_others_buyers`, and those after it.

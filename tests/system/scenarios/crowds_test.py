@@ -120,6 +120,20 @@ def test_an_event_that_has_moved_to_a_silent_group_leaves_room_too():
     done.set()
 
 
+def test_the_group_that_an_event_has_left_is_not_blamed_for_its_silence():
+    cluster = with_gala(groups=2)
+    cluster("event", "create", "far", "--grid", "1x10x50", "--group", 0)
+    web = cluster.gateway("--max-connections", 100, *PATIENT)
+    for event in ("far", "far", "gala", "gala"):  # One for each thread.
+        assert web("POST", f"/v1/events/{event}/holds", HOLD)[0] == 201
+    cluster("event", "move", "far", "--to", 1, "--timeout", "60s")
+    cluster.stop((1, 0))
+    callers = call_until_refused(web, "POST", "/v1/events/far/holds", json.dumps(HOLD))
+    for _ in range(2):
+        status, answer = web("POST", f"{GALA}/holds", HOLD)
+        promise(status == 201, f"beside {len(callers)} calls: {answer}")
+
+
 def test_lists_leave_room_while_group_0_is_silent():
     cluster = with_gala(groups=2)
     far = cluster.json("event", "create", "far", "--grid", "1x10x50", "--group", 1)["event"]

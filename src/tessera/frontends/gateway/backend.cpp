@@ -12,10 +12,16 @@ GroupId Homes::of(api::EventId event) const {
   return found == moved_.end() ? api::group_of(event) : found->second;
 }
 
-void Homes::note(api::EventId event, GroupId group) {
-  if (group == of(event)) return;
+void Homes::note(api::EventId event, api::Elsewhere place) {
+  if (place.underway) {
+    if (underway_.size() == kMaxMoved) underway_.clear();
+    underway_.insert(event);
+    return;
+  }
+  if (!underway_.empty()) underway_.erase(event);
+  if (place.group == of(event)) return;
   if (moved_.size() == kMaxMoved) moved_.clear();
-  moved_[event] = group;
+  moved_[event] = place.group;
 }
 
 bool Silences::is_silent(api::EventId scope, Instant now) const {
@@ -23,20 +29,14 @@ bool Silences::is_silent(api::EventId scope, Instant now) const {
   return found != since_.end() && now > found->second + kPatience;
 }
 
-void Silences::on_asked(api::EventId event, GroupId group) {
+void Silences::on_asked(api::EventId scope) {
   if (since_.size() >= kMaxScopes) since_.clear();
-  for (const api::EventId scope : {event, api::group_scope(group)}) {
-    if (const auto [place, is_new] = since_.try_emplace(scope); is_new) place->second = os::now();
-  }
-}
-
-void Silences::on_answered(api::EventId event, GroupId group) {
-  since_.erase(event);
-  since_.erase(api::group_scope(group));
+  if (const auto [place, is_new] = since_.try_emplace(scope); is_new) place->second = os::now();
 }
 
 Backend::Backend(Station& station, Senders& senders) : station_(station) {
   for (Sender& sender : senders) {
+    sender.introduce(*this);
     const bool watches = links_.size() % station.threads == station.thread;
     Link& link = links_.emplace_back(Link{sender});
     link.alarm = station.loop.make_alarm([&link] { work(link); });
@@ -48,7 +48,8 @@ void Backend::work(Link& link) { link.alarm->ring_by(link.sender.work(link.leavi
 
 Errand& Backend::add(api::EventId event, client::Callback done) {
   const GroupId group = station_.homes.of(event);
-  station_.silences.on_asked(event, group);
+  station_.silences.on_asked(event);
+  if (!station_.homes.is_underway(event)) station_.silences.on_asked(api::group_scope(group));
   Link& link = links_[group % links_.size()];
   if (link.leaving.empty()) {
     station_.loop.post([&link] {
@@ -99,16 +100,28 @@ void Backend::take_back(Errands& errands) {
   if (first) station_.loop.post([this] { deliver(); });
 }
 
+void Backend::on_move(api::EventId event, api::Elsewhere place) {
+  station_.loop.post([this, event, place] {
+    // That group's silence may have been timed for calls that were not waiting for it.
+    const GroupId before = station_.homes.of(event);
+    if (place.underway || place.group != before)
+      station_.silences.on_answered(api::group_scope(before));
+    station_.homes.note(event, place);
+  });
+}
+
 void Backend::deliver() {
   {
     const std::lock_guard lock(mutex_);
     delivering_.swap(returned_);
   }
   for (std::unique_ptr<Errand>& errand : delivering_) {
-    if (errand->reply.cause == client::Cause::kAnswered)
-      station_.silences.on_answered(errand->event, errand->group);
+    if (errand->reply.cause == client::Cause::kAnswered) {
+      station_.silences.on_answered(errand->event);
+      station_.silences.on_answered(api::group_scope(errand->group));
+    }
     if (!errand->steps && errand->reply.cause == client::Cause::kAnswered) {
-      station_.homes.note(errand->event, errand->reply.group);
+      station_.homes.note(errand->event, {errand->reply.group});
       station_.on_answer(errand->reply.stages);
     }
     errand->done(std::move(errand->reply));

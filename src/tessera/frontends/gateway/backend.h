@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -9,25 +10,28 @@
 
 namespace tessera::gateway {
 
-// Where one thread last found each event. A wrong guess costs only time.
+// Where one thread last found each event, or has heard that it is.
 class Homes {
  public:
   [[nodiscard]] GroupId of(api::EventId event) const;
-  void note(api::EventId event, GroupId group);
+  // Between two groups, so that its calls say nothing of either.
+  [[nodiscard]] bool is_underway(api::EventId event) const { return underway_.contains(event); }
+  void note(api::EventId event, api::Elsewhere place);
 
  private:
   // Past this, all are found again.
   static constexpr size_t kMaxMoved = 100'000;
   absl::flat_hash_map<api::EventId, GroupId> moved_;
+  absl::flat_hash_set<api::EventId> underway_;
 };
 
 // Which groups and events have left one thread's calls unanswered for longer than a healthy group
-// nearby does. Events count too, since one may have moved to a silent group, or be frozen for it.
+// nearby does. Events count too, since one may be frozen for a silent group.
 class Silences {
  public:
   [[nodiscard]] bool is_silent(api::EventId scope, Instant now) const;
-  void on_asked(api::EventId event, GroupId group);
-  void on_answered(api::EventId event, GroupId group);
+  void on_asked(api::EventId scope);
+  void on_answered(api::EventId scope) { since_.erase(scope); }
 
  private:
   static constexpr Duration kPatience = 100ms;
@@ -68,6 +72,7 @@ class Backend final : public Origin {
   Errand& add(api::EventId event, client::Callback done);
   static void work(Link& link);
   void take_back(Errands& errands) override;
+  void on_move(api::EventId event, api::Elsewhere place) override;
   void deliver();
 
   Station& station_;

@@ -242,7 +242,8 @@ bool may_wait_for(api::EventId event, Call& call) {
   const http::Request& request = call.exchange->request();
   call.among_silent.reset();
   const GroupId home = services.homes.of(event);
-  const bool group_is_silent = services.silences.is_silent(api::group_scope(home), request.arrived);
+  const bool group_is_silent = !services.homes.is_underway(event) &&
+                               services.silences.is_silent(api::group_scope(home), request.arrived);
   if (!group_is_silent && !services.silences.is_silent(event, request.arrived)) return true;
   call.among_silent = services.rooms.silent.admit(
       group_is_silent ? home : SilentRoom::kElsewhere,

@@ -6,6 +6,12 @@
 
 namespace tessera::gateway {
 
+Sender::Sender(client::Options options) : client_(std::move(options)) {
+  client_.on_move([this](api::EventId event, api::Elsewhere place) {
+    for (Origin* origin : origins_) origin->on_move(event, place);
+  });
+}
+
 Instant Sender::work(Errands& errands) {
   std::unique_lock lock(mutex_);
   std::ranges::move(errands, std::back_inserter(waiting_));

@@ -18,6 +18,8 @@ class Origin {
   virtual ~Origin() = default;
   // Any thread may call it. It leaves `errands` empty.
   virtual void take_back(Errands& errands) = 0;
+  // Any thread may call it, when a sender has learnt that an event has moved.
+  virtual void on_move(api::EventId event, api::Elsewhere place) = 0;
 };
 
 // One call, on its way to a sender and back.
@@ -36,7 +38,10 @@ struct Errand {
 // and then leaves its part to that one. So nobody waits for a lock, or for a thread to wake.
 class Sender {
  public:
-  explicit Sender(client::Options options) : client_(std::move(options)) {}
+  explicit Sender(client::Options options);
+
+  // Before any thread works. The origin hears of every move from then on.
+  void introduce(Origin& origin) { origins_.push_back(&origin); }
 
   // Some thread must call `work` whenever this gets input.
   [[nodiscard]] int fd() const { return client_.fd(); }
@@ -49,6 +54,7 @@ class Sender {
   Instant take_turn();
   void start(std::unique_ptr<Errand> errand);
 
+  std::vector<Origin*> origins_;
   mutable std::mutex mutex_;
   channel::Traffic traffic_;
   Errands waiting_;

@@ -11,7 +11,7 @@ namespace tessera::gateway {
 // others leave. So one that is dead leaves room for one that is only far away, or failing over.
 class SilentRoom {
  public:
-  // Stands for the group of a silent event that has left the group where it was last seen.
+  // For a silent event whose group is not silent, or that is between two groups.
   static constexpr GroupId kElsewhere = config::kMaxGroups;
 
   struct Place {

@@ -273,6 +273,10 @@ void EmbeddedClient::learn(const api::GroupNames& names) {
   parts_->routes.learn(names, /*current=*/true);
 }
 
+void EmbeddedClient::on_move(std::function<void(api::EventId, api::Elsewhere)> listener) {
+  parts_->routes.router().on_move = std::move(listener);
+}
+
 size_t EmbeddedClient::open_calls() const {
   return parts_->open.size() - parts_->free_slots.size() + parts_->refused.size();
 }

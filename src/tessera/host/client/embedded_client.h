@@ -5,6 +5,7 @@
 #include "tessera/host/client/options.h"
 #include "tessera/host/client/request.h"
 #include "tessera/replication/channel/traffic.h"
+#include "tessera/tickets/api/placement.h"
 
 namespace tessera::client {
 
@@ -55,6 +56,10 @@ class EmbeddedClient {
 
   // Says where a group is. It counts only while the cluster file lacks that group.
   void learn(const api::GroupNames& names);
+
+  // `listener` runs within a poll, whenever the client learns that an event has moved or is under
+  // way. It must not call the client.
+  void on_move(std::function<void(api::EventId, api::Elsewhere)> listener);
 
   [[nodiscard]] size_t open_calls() const;
   // Over all groups.

@@ -136,6 +136,7 @@ bool Router::learn(api::EventId event, api::Elsewhere place) {
   const auto age = [](api::Elsewhere at) { return std::pair(at.epoch, !at.underway); };
   if (age(place) <= age(home_of(event))) return false;
   homes_[event] = place;
+  if (on_move) on_move(event, place);
   return true;
 }
 

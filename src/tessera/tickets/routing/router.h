@@ -43,6 +43,10 @@ class Router {
   Router(Channels& channels, Listener listener)
       : channels_(channels), listener_(std::move(listener)) {}
 
+  // Runs within a poll or a datagram, whenever it learns that an event has moved. It must not
+  // submit.
+  std::function<void(api::EventId, api::Elsewhere)> on_move;
+
   // Whether it knows where to begin. If not, it looks for the event, and answers kUnknownEvent
   // itself once group 0 says that there is no such group. A group's own scope must be in reach.
   bool can_reach(api::EventId scope);
