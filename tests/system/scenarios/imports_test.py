@@ -95,7 +95,7 @@ def test_a_file_in_another_currency_is_no_retry():
 
     def create(heading, price, key):
         text = f"section,row,seat,{heading}\nS,A,1,{price}"
-        return web("POST", "/v1/imports?name=gala", text, key)
+        return web("POST", "/v1/imports?name=gala", text.encode(), key)
 
     first = create("price (EUR)", "10", "key")
     assert first[0] == 201, first
@@ -103,7 +103,9 @@ def test_a_file_in_another_currency_is_no_retry():
         for heading, price in (("price (USD)", "10"), ("price", "CHF 10")):
             status, answer = create(heading, price, key)
             promise((status, answer.get("outcome")) == (409, "not_done"), (key, heading, answer))
+        promise(create("price ($)", "10", key)[0] == 409, (key, "another sign"))
     promise(create("price (EUR)", "10.00", "key") == first, "the same file, saved again")
+    promise(create("price (€)", "10", "key") == first, "the same currency, by its sign")
 
 
 def test_a_file_with_other_runs_is_no_retry():
@@ -111,7 +113,9 @@ def test_a_file_with_other_runs_is_no_retry():
     venue = "section,row,seat,run,price\nS,A,1,,10\n"
     # Release 0.3.0 reads these two alike.
     files = [venue + f"Box,A,Anna,{run},10\nBox,A,Bert,{run},10\n" for run in ("", "x")]
-    for name, (one, other) in (("parted", files), ("joined", reversed(files))):
+    # And release 0.2.0 these two.
+    sides = [venue + "".join(f"S,B,{seat},{run},10\n" for seat in "135642") for run in ("x", "")]
+    for name, (one, other) in (("parted", files), ("joined", reversed(files)), ("sides", sides)):
         create = f"/v1/imports?name={name}"
         first = web("POST", create, one, name)
         assert first[0] == 201, first
@@ -123,10 +127,11 @@ def test_a_file_with_other_runs_is_no_retry():
         assert web("POST", f"/v1/imports?name=more-{name}", venue)[0] == 201
         add = f"/v1/events/more-{name}/imports"
         first = web("POST", add, one, "key")
-        assert first[1]["added_seats"] == 2, first
+        assert first[1]["added_seats"] == one.count("\n") - 2, first
         answer = web("POST", add, other, "key")
         promise(answer[1].get("code") == "id_reused", answer)
-        promise(web("POST", add, one, "key") == first, name)
+        for again in (one, "\ufeff" + one.replace("\n", "\r\n"), one.rstrip()):
+            promise(web("POST", add, again.encode(), "key") == first, (name, again))
 
 
 if __name__ == "__main__":

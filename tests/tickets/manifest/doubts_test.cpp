@@ -232,6 +232,20 @@ TEST(Rivals, AnEventTakesItsOwnFileWithASecondPrice) {
   EXPECT_EQ(doubts("S,A,2,,40.00,20"), 0U);
   EXPECT_EQ(doubts("S,A,2,,50.00,20"), 1U);
   EXPECT_EQ(doubts("S,B,1,,40.00,20"), 1U);
+  EXPECT_EQ(doubts("S,A,2,,30.00,40"), 1U);  // The floor's price.
+  EXPECT_FALSE(import_csv("Section,Capacity,Price,Face value\nFloor,12,40.00,30.00",
+                          options_for_adding_to(event))
+                   .problems.empty());
+}
+
+TEST(Rivals, AStepToClimbIsNoStepBetweenSeats) {
+  const auto with = [](const std::string& heading, const std::string& cell) {
+    return problems("Section,Row,From,To," + heading + "\nS,A,1,9," + cell);
+  };
+  for (const char* heading : {"Step-free access", "Step free", "Step access"})
+    EXPECT_EQ(with(heading, "Yes"), "");
+  EXPECT_EQ(with("Step height", "15"), "");
+  EXPECT_NE(with("Step size", "2"), "");
 }
 
 TEST(Rivals, ANameOrAColourIsNoPrice) {

@@ -454,7 +454,7 @@ TEST(Headings, OrdinaryOnesLoad) {
            "section_name,row_name,seat_num,num_seats,last_seat\nS,A,1,2,2",
            "section_name,row_name,seat_num,num_seats,last_seat\nS,A,1,1,1\nS,A,2,1,2",
            "Area,Row,Start,End\nS,A,1,2",
-           "No.,Block,Section,Row,Seat,Seats,End\n8,x,S,A,1,2,North\n9,y,S,A,2,2,North",
+           "No.,Block,Section,Row,Seat,Seats,End\n8,x,S,A,1,2,North\n9,x,S,A,2,2,North",
        }) {
     EXPECT_EQ(load(text).sections, (std::vector<api::Section>{{"S", {{"A", 0, {"1", "2"}}}}}))
         << text;

@@ -19,6 +19,19 @@ TEST(Neighbours, SidesStayApartWhateverElseTheRowHas) {
   }
 }
 
+TEST(Neighbours, SeatsOfTwoBlocksSidesOrLevelsStayApart) {
+  const auto with = [](const std::string& heading) {
+    return heading + ";Section;Row;Seat\nx;S;A;1\nx;S;B;1\nX;S;A;2\ny;S;A;3\ny;S;A;4\nx;S;B;2";
+  };
+  for (const char* heading : {"Block", "Side", "Level", "Floor no", "Zone name", "Area (map)"}) {
+    EXPECT_EQ(runs_of(with(heading)), "1 2|3 4|1 2") << heading;
+    // A retry must still find what 0.3.0 made of it.
+    const Import import = import_csv(with(heading), {.default_price = 100});
+    EXPECT_EQ(import.older_readings, std::vector{load(with("Note"))}) << heading;
+  }
+  EXPECT_EQ(runs_of(with("Door")), "1 2 3 4|1 2");
+}
+
 TEST(Neighbours, ACountWithSeatsLeftOutIsNoSide) {
   for (const char* runs : {"1 2|4|6 7|9 10 11 12", "1 2|4|6", "1|3|5|6|8|10|11|13", "1 2 3|5|7|9",
                            "12 11|9|7|5 4 3", "98 99 100 101"}) {

@@ -180,8 +180,8 @@ void append_runs(const std::vector<Piece>& stretches, std::vector<api::Row>& run
 
 std::vector<Piece> pieces_of(std::span<const Stretch> stretches) {
   std::vector<Piece> pieces;
-  for (const auto& [row, one_by_one, run] : stretches)
-    pieces.push_back({row, one_by_one, !run.empty()});
+  for (const Stretch& stretch : stretches)
+    pieces.push_back({stretch.row, stretch.one_by_one, !stretch.run.empty()});
   return pieces;
 }
 

@@ -28,15 +28,16 @@ PackedEvent pack_event(NewEvent event) {
                      .timeout = event.timeout,
                      .id = event.id};
   for (api::Manifest& reading : event.older_readings) {
-    const api::Origin origin = api::origin_of_older(reading, event.origin);
+    const api::Origin origin = api::origin_of_older(reading, event.manifest, event.origin);
     packed.older_readings.push_back(pack_event({.manifest = std::move(reading), .origin = origin}));
   }
   if (api::Manifest& manifest = event.manifest;
       manifest.decimals != api::kUsualDecimals && manifest.channels.empty()) {
     manifest.decimals = api::kUsualDecimals;
     manifest.decimals_assumed = true;
-    packed.without_decimals = {api::manifest_checksum(manifest),
-                               {api::pack(manifest, api::origin_of_older(manifest, event.origin))}};
+    packed.without_decimals = {
+        api::manifest_checksum(manifest),
+        {api::pack(manifest, api::origin_of_older(manifest, manifest, event.origin))}};
   }
   return packed;
 }

@@ -85,6 +85,15 @@ bool get_channels(Reader& reader, std::vector<Channel>& channels) {
   });
 }
 
+// Codes decide where both have one, and otherwise signs.
+bool may_be_one_currency(std::string_view one, std::string_view other) {
+  const size_t one_space = one.find(' ');
+  const size_t other_space = other.find(' ');
+  if (one_space != std::string_view::npos && other_space != std::string_view::npos)
+    return one.substr(0, one_space) == other.substr(0, other_space);
+  return one.empty() || other.empty() || one.substr(one_space + 1) == other.substr(other_space + 1);
+}
+
 }  // namespace
 
 Digest manifest_digest(const Manifest& manifest) { return digest_of(content_of(manifest)); }
@@ -94,8 +103,7 @@ Checksum manifest_checksum(const Manifest& manifest) { return checksum_of(conten
 bool are_of_one_file(const Reading& one, const Reading& other) {
   const bool are_files = one.origin != Origin{} && other.origin != Origin{};
   if (are_files && one.origin.source == other.origin.source) return true;
-  if (!one.currency.empty() && !other.currency.empty() && one.currency != other.currency)
-    return false;
+  if (!may_be_one_currency(one.currency, other.currency)) return false;
   const auto stands_in = [](const Reading& reading) {
     return reading.origin.is_read_otherwise && reading.digest == reading.origin.previous_reading;
   };
@@ -104,9 +112,10 @@ bool are_of_one_file(const Reading& one, const Reading& other) {
          other.digest == one.origin.previous_reading;
 }
 
-Origin origin_of_older(const Manifest& reading, Origin origin) {
-  if (origin != Origin{}) origin.previous_reading = manifest_digest(reading);
-  return origin;
+Origin origin_of_older(const Manifest& reading, const Manifest& today, const Origin& origin) {
+  if (origin == Origin{}) return origin;
+  const bool has_other_runs = reading.sections != today.sections;
+  return {origin.source, manifest_digest(reading), origin.is_read_otherwise || has_other_runs};
 }
 
 Reading reading_of(Digest digest, ByteView packed) {

@@ -72,8 +72,8 @@ struct Manifest {
   // It was stored without its decimals, so they may not be the currency's. Nothing may be turned
   // into major units or from them until an Amend has stated them.
   bool decimals_assumed = false;
-  // As its file named it: a code such as "eur", a sign, or nothing. It is no part of the
-  // manifest's digest.
+  // As its file named it: a code and its sign, as "eur €", a sign alone, or nothing. It is no part
+  // of the manifest's digest.
   std::string currency;
   bool operator==(const Manifest&) const = default;
 };
@@ -93,7 +93,7 @@ struct Origin {
 constexpr uint8_t kOriginFormat = 5;
 
 // For a manifest that is sent in place of today's reading, because an earlier try may have had it.
-Origin origin_of_older(const Manifest& reading, Origin origin);
+Origin origin_of_older(const Manifest& reading, const Manifest& today, const Origin& origin);
 
 // A manifest's digest, with what that leaves out.
 struct Reading {

@@ -9,8 +9,9 @@ std::vector<api::AddSeats> Proposal::commands_for(std::vector<api::Manifest> rea
   std::vector<api::AddSeats> commands;
   for (api::Manifest& reading : readings) {
     reading.currency.clear();  // The event keeps its own.
-    commands.push_back({api::pack(reading), listing, confirmation.value_or(0),
-                        commands.empty() ? origin : api::origin_of_older(reading, origin)});
+    commands.push_back(
+        {api::pack(reading), listing, confirmation.value_or(0),
+         commands.empty() ? origin : api::origin_of_older(reading, readings.front(), origin)});
   }
   return commands;
 }

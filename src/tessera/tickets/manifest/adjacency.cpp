@@ -142,9 +142,10 @@ std::vector<api::Row> runs_in(std::span<const Stretch> stretches,
   if (std::ranges::any_of(stretches, &Stretch::one_by_one)) neighbours.emplace(stretches, present);
   std::vector<api::Row> runs;
   size_t place = 0;
-  for (const auto& [row, one_by_one, run] : stretches) {
+  for (const auto& [row, one_by_one, run, part_starts] : stretches) {
     for (size_t at = 0; at < row.seats.size(); ++at, ++place) {
-      if (at == 0 || (one_by_one && neighbours && !neighbours->adjoins(place, run)))
+      if (at == 0 || std::ranges::binary_search(part_starts, at) ||
+          (one_by_one && neighbours && !neighbours->adjoins(place, run)))
         runs.push_back({row.label, row.tier});
       runs.back().seats.push_back(row.seats[at]);
     }

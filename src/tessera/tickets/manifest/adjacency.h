@@ -13,6 +13,8 @@ struct Stretch {
   api::Row row;
   bool one_by_one = false;
   std::string run;  // The single seats' cell.
+  // Ascending, the single seats that are in another block, side or level than the one before.
+  std::vector<size_t> part_starts;
 };
 
 // The runs of a row, whose stretches are in the file's order. For an addition, `present` has the

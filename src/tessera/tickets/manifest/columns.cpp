@@ -53,6 +53,12 @@ constexpr auto kNames = std::to_array<Names>({
 // These loose names need have nothing to do with seats: "No." may count the lines.
 constexpr std::string_view kVagueNames = "number num no nr end";
 
+// With one of these, a "step" is something to climb.
+constexpr std::string_view kOfStairs = "free access accessible accessibility height stair stairs";
+// Like the names for a section, these say in which part of the venue a seat is.
+constexpr std::string_view kPartsOfVenues =
+    "level floor storey deck side wing part subsection bay box table";
+
 struct Heading {
   std::optional<Column> column;
   bool loose = false;
@@ -161,11 +167,22 @@ std::optional<Column> guess_at(std::string_view text) {
   if (among("of total totalof count qty quantity", rest) && says("seat")) return kCount;
   if (among("total places tickets", rest)) return kCount;
   if (among("oddeven evenodd oddoreven side step interval", rest) || says("numbering") ||
-      has_any(words, "odd odds even evens parity step increment"))
+      has_any(words, "odd odds even evens parity increment") ||
+      (has_any(words, "step") && !has_any(words, kOfStairs)))
     return kStep;
   if (names_exceptions(text)) return kSeatRange;
   if (among("lastrow torow rowto endrow rowend rowthru", rest)) return kRow;
   return std::nullopt;
+}
+
+bool names_a_part(std::string_view heading) {
+  if (heading.size() > kMaxHeadingBytes) return false;
+  Words words = words_of(heading.substr(0, heading.find_first_of("([")));
+  std::erase_if(words, [](const std::string& word) {
+    return among("name code id no nr number seat seating venue", word);
+  });
+  const std::string key = absl::StrJoin(words, "");
+  return among(kPartsOfVenues, key) || find_name(words).column == kSection;
 }
 
 // `named` is what the heading would mean on its own.
@@ -239,6 +256,7 @@ Columns read_headings(std::span<const std::string> headings, std::optional<unsig
     const std::optional<Column> column = all[i].column;
     if (!column) {
       if (const auto rival = rival_in(i, headings[i], alone[i])) columns.rivals.push_back(*rival);
+      if (alone[i].column == kSection || names_a_part(headings[i])) columns.parts.push_back(i);
       continue;
     }
     const size_t first = std::ranges::find(all, column, &Heading::column) - all.begin();

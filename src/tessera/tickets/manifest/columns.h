@@ -44,7 +44,8 @@ struct Columns {
   std::vector<std::string_view> missing;
   std::vector<Problem> problems;  // Headings that would be misread. They have no line yet.
   std::vector<RivalColumn> rivals;
-  bool seat_is_vague = false;              // As "No.", which may count the lines.
+  std::vector<size_t> parts;   // Those that divide a section, as "Block" or "Level" may.
+  bool seat_is_vague = false;  // As "No.", which may count the lines.
   std::vector<std::string> price_remarks;  // Their words, which may name a currency.
 };
 

@@ -191,14 +191,14 @@ std::optional<std::string> doubt_about_currency(const std::string& word) {
 
 OneCurrency::OneCurrency(const api::Manifest* event) {
   if (event == nullptr) return;
-  hear(event->currency);
+  hear(event->currency.substr(0, event->currency.find(' ')));
   code_.by_event = !code_.value.empty();
   sign_.by_event = !sign_.value.empty();
   if (!event->decimals_assumed && !sign_.by_event) decimals_of_event_ = event->decimals;
 }
 
 std::string OneCurrency::name() const {
-  return is_currency(code_.value) ? code_.value : sign_.value;
+  return is_currency(code_.value) ? code_.value + ' ' + sign_.value : sign_.value;
 }
 
 void OneCurrency::agree(Said& said, const std::string& value, const std::string& word) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -51,6 +52,7 @@ std::string_view channel_in(const Line& line) {
 struct RowDraft {
   std::vector<Stretch> stretches;
   std::optional<std::string> open_run;  // The `run` cell, while single seats may join the last.
+  Digest part;                          // Of its last line's, which may be long.
   absl::flat_hash_map<std::string, size_t> line_of_seat;     // By seat_key.
   absl::flat_hash_map<std::string, size_t> channel_of_seat;  // Only for those that have one.
 };
@@ -228,15 +230,18 @@ class Draft {
     }
   }
 
-  // Whether the event has the line's row or pool, and its price.
+  // Whether the event sells the line's row or pool at the line's price.
   [[nodiscard]] bool is_priced_already(const Line& line, const Places& places) const {
     const api::Manifest* event = options_.event;
     if (event == nullptr || line.rivals.empty()) return false;
     const std::string_view section = line[Column::kSection];
-    const bool is_present = places.seats.empty()
-                                ? std::ranges::count(event->pools, section, &api::Pool::name) > 0
-                                : present_.contains({section, line[Column::kRow]});
-    return is_present && std::ranges::count(event->tiers, places.price, &api::Tier::price) > 0;
+    const auto has_price = [&](uint16_t tier) { return event->tiers[tier].price == places.price; };
+    if (places.seats.empty()) {
+      const auto pool = std::ranges::find(event->pools, section, &api::Pool::name);
+      return pool != event->pools.end() && has_price(pool->tier);
+    }
+    const auto runs = present_.find({section, line[Column::kRow]});
+    return runs != present_.end() && std::ranges::any_of(runs->second, has_price, &api::Row::tier);
   }
 
   void review(const Line& line, const Places& places) {
@@ -383,6 +388,9 @@ class Draft {
     if (is_run || row.open_run != line[Column::kRun] || row.stretches.back().row.tier != tier) {
       row.stretches.push_back({{row_name, tier}, !is_run, std::string(line[Column::kRun])});
     }
+    const Digest part = line.part.empty() ? Digest{} : digest_of(bytes_of(folded(line.part)));
+    if (Stretch& last = row.stretches.back(); std::exchange(row.part, part) != part)
+      last.part_starts.push_back(last.row.seats.size());
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
     for (std::string& seat : seats) {
       const auto [first, added] = row.line_of_seat.try_emplace(seat_key(seat), line.number);
@@ -419,7 +427,12 @@ class Draft {
 Digest source_of(std::string_view text, const ImportOptions& options) {
   std::vector<api::Tier> prices;
   for (const auto& [tier, price] : options.prices) prices.push_back({tier, price});
-  return digest_of(encode(digest_of(bytes_of(text)), options.encoding, options.terms, prices,
+  // A file that is saved again on another system is the same file.
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  std::string lines = absl::StrReplaceAll({text.data(), text.size()}, {{"\r\n", "\n"}});
+  lines.erase(lines.find_last_not_of('\n') + 1);
+  return digest_of(encode(digest_of(bytes_of(lines)), options.encoding, options.terms, prices,
                           options.default_price,
                           options.event == nullptr ? decimals_of(options) : 0));
 }

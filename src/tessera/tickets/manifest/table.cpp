@@ -105,6 +105,10 @@ Line line_of(const Header& header, const std::vector<std::string>& cells, size_t
     line.rivals.push_back({column, vague, header.headings[at],
                            at < cells.size() ? without_zero_fraction(cells[at]) : ""});
   }
+  for (const size_t at : header.columns.parts) {
+    if (at >= cells.size()) break;
+    if (!cells[at].empty()) line.part += fmt::format("{}\n", without_zero_fraction(cells[at]));
+  }
   for (size_t i = 0; i < std::min(cells.size(), header.headings.size()); ++i) {
     const auto column = header.columns.meanings[i];
     if (!column) continue;

@@ -23,6 +23,7 @@ struct Line {
   std::array<std::string_view, kColumnCount> cells;
   std::array<std::string_view, kColumnCount> headings;
   std::vector<Rival> rivals;
+  std::string part;  // The cells of Columns::parts, joined.
   bool seat_is_vague = false;
   std::string_view operator[](Column column) const { return cells.at(static_cast<size_t>(column)); }
 };
