@@ -21,7 +21,7 @@ def test_a_vacated_copy_does_not_start_and_keeps_its_data_for_a_vouch():
     for machine in old:
         machine("vacate")
         before = machine.image()
-        process = machine.start()
+        process = machine.start().may_exit()
         within(PATIENCE_S, lambda: process.poll() is not None or machine.log().count("serving") > 1)
         promise(process.poll() == 1, "the vacated copy runs")
         machine.stop()

@@ -39,7 +39,8 @@ class Machine:
         return tessera(*self.words(command), *flags, program="unshare", **options)
 
     def start(self):
-        process = self.cluster.spawn(self.name, *self.words("serve"), program="unshare")
+        process = self.cluster.spawn(self.name, *self.words("serve"), program="unshare",
+                                     serves=True)
         self.cluster.processes[self.name] = process
         return process
 

@@ -97,7 +97,7 @@ def test_a_vacated_host_does_not_start_on_an_empty_directory():
     c("vacate")
     shutil.rmtree(c.data)
     before = c.image()
-    process = c.start()
+    process = c.start().may_exit()
     within(PATIENCE_S, lambda: process.poll() is not None or c.log().count("serving") > 1)
     promise(process.poll() == 1, "the vacated host runs")
     c.stop()

@@ -86,8 +86,8 @@ class Cluster:
     def marks(self, group, replica):
         return self.folder / f"marks-g{group}-r{replica}"
 
-    def spawn(self, name, *words, prefix=(), program=PROGRAM, **options):
-        kind = Server if words[0] in ("serve", "gateway") else subprocess.Popen
+    def spawn(self, name, *words, prefix=(), program=PROGRAM, serves=False, **options):
+        kind = Server if serves or words[0] in ("serve", "gateway") else subprocess.Popen
         with open(self.folder / f"{name}.out", "ab") as log:
             return kind([str(word) for word in (*prefix, program, *words)],
                         **{"stdout": log, "stderr": log} | options)
