@@ -16,5 +16,6 @@ If it comes upon the damage, it goes hollow and returns in the same way, and ano
 | Fetch the damaged values | Not built. A damaged block does not say which keys it had, so two states must be brought to one index and merged |
 
 **Still open.** Nothing mends the states, so no backup can be taken. A replica whose loading, applying or compaction meets the damage is of no use for long.
+So the group still stays down if no state loads. In a small state that is likely, since a payload shares its block with what a start reads. Seed 2 of `run_runbooks.py --only damaged-states --with every-state-damaged` showed it.
 
 **Test.** `scenarios.needed_votes.a_group_sells_if_each_replica_has_another_payload_damaged`. `replicas_that_each_have_another_payload_damaged_mend_each_other` is expected to fail.

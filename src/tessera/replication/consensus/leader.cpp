@@ -162,8 +162,9 @@ void Leader::set_member(ReplicaId id, Member member) {
 
 bool Leader::replace(ReplicaId id, std::string name) {
   if (!may_change(id) || name.size() > Member::kMaxNameBytes) return false;
-  if (!replacement_) replacement_ = {id, name, parts_.context.now};
-  return replacement_->id == id && replacement_->name == name;
+  if (replacement_) return replacement_->id == id && replacement_->name == name;
+  replacement_ = {id, std::move(name), parts_.context.now};
+  return true;
 }
 
 // A replica passes for alive for three heartbeats after its death. In place of two such, the group
