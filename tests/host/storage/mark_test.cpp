@@ -507,6 +507,28 @@ TEST(Vouch, TakesALogOfAnEarlierReleaseThatWasCopiedAfterVacate) {
   }
 }
 
+TEST(Vouch, TakesALogWhoseVacateWasCutShortAndRepeated) {
+  bool finished = false;
+  for (uint64_t operations = 0; !finished; ++operations) {
+    Used rig;
+    rig.edit("/data/segments/0000.seg", [](Bytes& bytes) {
+      std::ranges::fill(std::span(bytes).subspan(size_t{3} * 192), 0xee);
+    });
+    rig.disk.fail_after(operations);
+    try {
+      vacate(rig.disk, rig.options());
+      finished = true;
+    } catch (const DiskError&) {
+      rig.power_cut();
+    }
+    rig.disk.repair();
+    vacate(rig.disk, rig.options());
+    rig.disk.remove("/marks");
+    ASSERT_EQ(rig.refusal(), "") << "cut after " << operations;
+    rig.expect_whole();
+  }
+}
+
 // Release 0.2.0 sets its files aside if anything follows these fields.
 TEST(Vouch, LeavesTheIdentityOfAnEarlierReleaseAsItWas) {
   Used rig;

@@ -50,12 +50,12 @@ std::vector<Path> vacate(Disk& disk, const DirectoryOptions& options) {
   std::vector<Path> files = marks_here(disk, options);
   const auto mark =
       identity ? Mark::open(disk, mark_in_use(disk, options), life_of(*identity)) : std::nullopt;
-  const bool believed = mark && !mark->is_copy();
-  for (const Path& file : files) Mark::vacate(disk, file);
+  // First, because a vacated mark is not believed, and so a repeat could not make up for this.
   try {
-    if (believed) record_end(disk, options, *identity, *mark);
+    if (mark && !mark->is_copy()) record_end(disk, options, *identity, *mark);
   } catch (const DiskError&) {  // The disk may be why it moves. A vouch will say what is lacking.
   }
+  for (const Path& file : files) Mark::vacate(disk, file);
   return files;
 }
 
