@@ -40,11 +40,6 @@ def some_frame(files, rng):
     return rng.choice(frames(files)[-rng.choice((6, 12, 30, 100_000)):])
 
 
-def has_newest_segment(copy, original):
-    name = [name for name, at in frames(original) if at == 0][-1]
-    return copy.get(name, b"")[:BLOCK] == original[name][:BLOCK]
-
-
 def some_state_file(files, rng):
     return rng.choice([name for name in part(files, "state")
                        if re.search(r"\.sst|\.vol|MANIFEST|CURRENT", name.name)])

@@ -1,7 +1,7 @@
 """The operator, who does only what the manual and the tools' messages say.
 
 Like a real one, it knows which disks have been lost. It gives up nothing of a replica that no
-fault has touched, but for a write that a kill tore. So a group that needs more has failed.
+fault has touched, so a group that needs that has failed.
 """
 
 import itertools
@@ -37,6 +37,7 @@ class Operator:
         self.lost = set()  # Hosts whose data is gone or damaged.
         self.markless = set()  # Hosts that have the newest data, whole, but no mark for it.
         self.shaken = set()  # Hosts whose replica has a reason to exit.
+        self.old_marks = set()  # Hosts that a replica has come back to, and had not vacated.
         self.mixed = set()  # Hosts where a restored directory was copied over an old one.
         self.vouch_again = set()  # Hosts that may have rebooted before their replica caught up.
         self.losses = []  # The firewall's rules when all is well.
@@ -141,9 +142,12 @@ class Operator:
             return done.stderr
         return None
 
-    def accept_torn_write(self, host, refusal, original, vacated=False):
-        """Nobody was told of that write, so no sale may be lost by this."""
-        if refusal and "no record says" in refusal and not original.stopped_cleanly:
+    def insist(self, host, refusal, original, vacated=False):
+        """For whole files, which `vouch` must doubt where `vacate` has not run. A kill may have
+        torn the last write, and the mark of an earlier stay may have gone its own way."""
+        may_be_torn = not (original.stopped_cleanly or original.vacated)
+        if refusal and ("no record says" in refusal and may_be_torn
+                        or "its mark saw" in refusal and host in self.old_marks):
             return self.vouch(host, vacated, "--accept-loss")
         return refusal
 
@@ -152,7 +156,7 @@ class Operator:
         for host, refusal in zip(hosts, side_by_side(self.vouch, hosts)):
             if host in self.markless:
                 host.stopped_cleanly = False  # Its files are from before the run that has ended.
-                refusal = self.accept_torn_write(host, refusal, host)
+                refusal = self.insist(host, refusal, host)
             promise(not refusal, f"vouch refuses the sound files of {host}: {refusal}")
         self.start(hosts)
 
@@ -167,7 +171,12 @@ class Operator:
         return json.loads(status.stdout or '{"replicas": []}')["replicas"]
 
     def heed(self, rows):
-        """What "After a reboot" and "Moving data" say about a group without a majority."""
+        """Follows the warnings of `status`, and the runbooks for a group without a majority."""
+        for row in rows:
+            warnings = "\n".join(row["warnings"])
+            if advice := re.search("move it back: tessera (replace .*)", warnings):
+                done = self.cluster(*advice[1].split(), check=False)
+                self.say(f"{advice[1]}: {done.returncode} {done.stderr.strip()}")
         waiting = [self.group[row["replica"]] for row in rows
                    if any("it waits for" in warning for warning in row["warnings"])]
         voteless = self.lost | self.markless
@@ -204,7 +213,8 @@ class Operator:
                 raise Broken(f"the faults have ended, but the group is not well:\n{table}")
         self.say("status exits with 0")
         promise(self.shop.sells(), "status exited with 0, but nothing sells")
-        for hosts in (self.lost, self.markless, self.shaken, self.mixed, self.vouch_again):
+        for hosts in (self.lost, self.markless, self.shaken, self.old_marks, self.mixed,
+                      self.vouch_again):
             hosts.clear()
 
     def expect_truth(self):

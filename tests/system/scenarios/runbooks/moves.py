@@ -4,8 +4,8 @@ import time
 
 from runbooks import harm
 from runbooks.manual import side_by_side
-from runbooks.steps import (LEFT_OUT, STOPS, aftershocks, chance, leave_behind, some, some_syncs,
-                            stumble, thin)
+from runbooks.steps import (STOPS, aftershocks, chance, leave_behind, some, some_syncs, stumble,
+                            thin)
 from scenario import promise
 
 
@@ -49,11 +49,12 @@ def destinations(op, rng, olds):
     keep_addresses = chance(rng, 0.3)
     news = []
     for old in olds:
-        earlier = [host for host in op.spare if host.place == old.place
-                   and (host.vacated or "moves-without-vacate" not in LEFT_OUT)]
+        earlier = [host for host in op.spare if host.place == old.place]
         if chance(rng, 0.7) and earlier:
             news.append(earlier[-1])
             op.spare.remove(news[-1])
+            if not news[-1].vacated:
+                op.old_marks.add(news[-1])
         else:
             news.append(op.new_host(old.place, old.network if keep_addresses else None))
     return news
@@ -72,13 +73,8 @@ def take_place(op, old, new):
 
 
 def copy(op, rng, old, new, bad=False):
-    original = harm.read(old.data)
-    while True:
-        files = dict(original)
-        what = rng.choice(harm.SPOILERS)(files, rng) if bad else "whole"
-        if ("copy-without-its-newest-segment" not in LEFT_OUT or not bad
-                or harm.has_newest_segment(files, original)):
-            break
+    files = harm.read(old.data)
+    what = rng.choice(harm.SPOILERS)(files, rng) if bad else "whole"
     op.say(f"copy {old} to {new}: {what}")
     new.receive(files)
 
@@ -96,22 +92,19 @@ def move_minority(op, rng):
     olds = some(rng, op.group, most=op.spare_votes())
     news = destinations(op, rng, olds)
     stale = chance(rng, 0.3)
-    if not stale:
-        op.stop(olds, rng.choice(STOPS))
-    for old, new in zip(olds, news):
-        bad = chance(rng, 0.4) and not stale
-        copy(op, rng, old, new, bad)
-        (op.lost if bad or stale else op.markless).add(new)
     if stale:
+        for old, new in zip(olds, news):
+            copy(op, rng, old, new)
         thin(op, rng, but=olds)
-        op.stop(op.group)
+    op.stop(op.group if stale else olds, rng.choice(STOPS))
     for old, new in zip(olds, news):
-        alone = len(olds) == 1 and all(host.vacated for host in op.left)
-        if chance(rng, 0.3, None if alone else "moves-without-vacate"):
-            op.markless.discard(new)  # The original may run again.
-            op.lost.add(new)
-        else:
+        if chance(rng, 0.7):
             vacate(op, rng, old)
+        bad = chance(rng, 0.4)
+        if not stale:
+            copy(op, rng, old, new, bad)
+        # An original that was not vacated may run again, and then its copy is stale.
+        (op.markless if old.vacated and not (bad or stale) else op.lost).add(new)
         take_place(op, old, new)
     op.hand_out_file()
     if chance(rng, 0.5):
@@ -124,16 +117,16 @@ def copy_all(op, rng, olds, news):
     """Returns the bad copies. `vouch` need not see every flaw, so they are a minority."""
     bad = []
     for old, new in zip(olds, news):
-        over_a_copy = "broken-copy-over-a-copy" if new.data.exists() else None
-        if chance(rng, 0.8 if old is olds[0] else 0.2, over_a_copy) and len(bad) < op.spare_votes():
+        if chance(rng, 0.8 if old is olds[0] else 0.2) and len(bad) < op.spare_votes():
             bad.append(new)
         copy(op, rng, old, new, new in bad)
     return bad
 
 
-def vouch_all(op, rng, olds, news, doubtful, vacated):
+def vouch_all(op, rng, olds, news, doubtful):
     def settle_in(plan):
         old, new, syncs, twice = plan
+        vacated = says_vacated and old.vacated
         if syncs is not None:
             op.run(new, "vouch", "--yes", syncs=syncs)
         refusal = op.vouch(new, vacated)
@@ -142,11 +135,12 @@ def vouch_all(op, rng, olds, news, doubtful, vacated):
             copy(op, rng, old, new)
             op.lost.discard(new)
             refusal = op.vouch(new, vacated)
-        refusal = op.accept_torn_write(new, refusal, old, vacated)
+        refusal = op.insist(new, refusal, old, vacated)
         if twice and not refusal:
             refusal = op.vouch(new, vacated)
         promise(not refusal, f"vouch refuses a whole copy on {new}: {refusal}")
 
+    says_vacated = chance(rng, 0.6)
     op.markless.update(news)
     side_by_side(settle_in, [(old, new, rng.choice((None, some_syncs(rng, new))), chance(rng, 0.2))
                              for old, new in zip(olds, news)])
@@ -155,6 +149,7 @@ def vouch_all(op, rng, olds, news, doubtful, vacated):
 def call_off(op, rng, olds, news):
     """The manual allows a vouch for the old copies where they are, which is a move back."""
     op.say("call the move off")
+    not_vacated = [old for old in olds if not old.vacated]
     for old, new in zip(olds, news):
         vacate(op, rng, new)
         op.left.remove(old)
@@ -163,7 +158,8 @@ def call_off(op, rng, olds, news):
     op.lost.clear()
     op.markless = set(olds)
     for old, refusal in zip(olds, side_by_side(op.vouch, olds)):
-        refusal = op.accept_torn_write(old, refusal, old)
+        if old in not_vacated:
+            refusal = op.insist(old, refusal, old)
         promise(not refusal, f"vouch refuses the original on {old}: {refusal}")
 
 
@@ -171,17 +167,19 @@ def move_majority(op, rng):
     """The runbook "Moving data", with `vouch`."""
     olds = some(rng, op.group, op.spare_votes() + 1)
     news = destinations(op, rng, olds)
-    if chance(rng, 0.2):  # A first copy while it runs, to keep the pause short.
+    if chance(rng, 0.3):  # A first copy while it runs, to keep the pause short.
         copy(op, rng, olds[0], news[0])
     # The first one's copy is the likeliest to be bad, and it has sales that these lack.
     behind = thin(op, rng, but=olds[:1]) if chance(rng, 0.8) else []
     op.stop(rng.choice((olds, op.group)), rng.choice(STOPS))
+    # A majority of old hosts that are not vacated is beyond the fault model.
+    forgotten = some(rng, olds, most=op.spare_votes()) if chance(rng, 0.3) else []
+    for old in olds:
+        if old not in forgotten:
+            vacate(op, rng, old)
     doubtful = copy_all(op, rng, olds, news)
     op.lost.update(doubtful)
-    careless = chance(rng, 0.3, "moves-without-vacate")
     for old, new in zip(olds, news):
-        if not careless:
-            vacate(op, rng, old)
         take_place(op, old, new)
     op.hand_out_file()
     if chance(rng, 0.2):  # The operator forgets to vouch at first.
@@ -192,12 +190,12 @@ def move_majority(op, rng):
     if chance(rng, 0.15):
         op.cut_power(cut := some(rng, news), rng)
         doubtful += cut
-    vouch_all(op, rng, olds, news, doubtful, vacated=chance(rng, 0.6) and not careless)
+    vouch_all(op, rng, olds, news, doubtful)
     if chance(rng, 0.15):
         call_off(op, rng, olds, news)
         olds, news = news, olds
     op.vouch_again.update(news)
-    if chance(rng, 0.3) and not careless:
+    if chance(rng, 0.3):
         boot_old_hosts(op, rng, [old for old, new in zip(olds, news) if old.address != new.address])
     if chance(rng, 0.8) and behind:
         op.start([news[0], *(op.group[host.place] for host in behind)])

@@ -56,8 +56,6 @@ def tell(seed, only):
     weights = {story: WEIGHTS[story] for story in WEIGHTS if not only or name_of(story) in only}
     chosen = rng.choices(list(weights), list(weights.values()), k=STORIES_IN_A_SEED)
     for number, story in enumerate(chosen):
-        if name_of(story) in LEFT_OUT:
-            continue
         op.say(f"== {name_of(story)}")
         # Each has its own draws, since how many it takes can depend on timing.
         own = random.Random(f"{seed} {number}")

@@ -7,9 +7,6 @@ from runbooks.hosts import files_in
 
 # Faults that hit an open row of docs/known-issues.md. `run_runbooks.py --with NAME` puts one in.
 LEFT_OUT = {
-    "moves-without-vacate",  # 15
-    "broken-copy-over-a-copy", "copy-without-its-newest-segment",  # 16
-    "replaced-segment",  # 17
     "unopenable-states", "every-state-damaged",  # 27, 28
     "deaths-during-replace",  # 29
 }
