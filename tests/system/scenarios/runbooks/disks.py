@@ -49,9 +49,6 @@ def damaged_states(op, rng):
     """Every log is sound, so this may hit a majority."""
     op.wait(lambda: all(harm.payloads(harm.read(host.data / "state")) for host in op.group))
     hosts = some(rng, op.group, most=len(op.group) - ("every-state-damaged" in LEFT_OUT))
-    if "unopenable-states" in LEFT_OUT:  # A payload may share its block with what opens the state.
-        hosts = hosts[:op.spare_votes()]
-        op.lost.update(hosts)
     if chance(rng, 0.5):
         op.stop(hosts := hosts[:len(op.group) - 1], rng.choice(STOPS))
         for host in hosts:

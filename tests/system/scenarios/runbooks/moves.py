@@ -207,7 +207,7 @@ def move_majority(op, rng):
 def replace_one(op, rng, old):
     new = op.new_host(old.place)
     words = "replace", "--group", 0, "--replica", old.place, new.address
-    dying = chance(rng, 0.3, "deaths-during-replace") and old.runs() and not op.lost
+    dying = chance(rng, 0.3) and all(host.runs() for host in op.group) and not op.lost
     if chance(rng, 0.4) or dying:
         dead = rng.sample(op.others([old]), op.spare_votes()) if dying else []
         op.stop(dead)

@@ -6,16 +6,12 @@ import time
 from runbooks.hosts import files_in
 
 # Faults that hit an open row of docs/known-issues.md. `run_runbooks.py --with NAME` puts one in.
-LEFT_OUT = {
-    "unopenable-states", "every-state-damaged",  # 27, 28
-    "deaths-during-replace",  # 29
-}
+LEFT_OUT = {"every-state-damaged"}  # Row 28.
 STOPS = signal.SIGKILL, signal.SIGTERM
 
 
-def chance(rng, odds, fault=None):
-    """It draws in any case, so that putting a fault in changes few seeds."""
-    return rng.random() < odds and fault not in LEFT_OUT
+def chance(rng, odds):
+    return rng.random() < odds
 
 
 def some(rng, hosts, least=1, most=None):
