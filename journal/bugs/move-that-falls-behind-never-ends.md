@@ -8,6 +8,6 @@ An outside tester (a model) found it in 0.3.0. Its script was `backup-6`.
 
 **Fix.** Once the rounds have failed to shrink by a tenth for 10 s, the move fails with the documented reason. It compares bytes, since a change of leader lengthens a round's time. It judges a round while it runs, since each may be many times the last. Rejected: going faster than the operator's limit. A rush that outruns the copy for 10 s now fails a move that might have ended after it.
 
-The script `stress-known-H7` shows a move that falls behind for want of processors, under random keys. The same rule should end it, but that was not run, and nothing keeps such a move from shedding calls meanwhile.
+The script `stress-known-H7` shows a move that falls behind for want of processors, under random keys. That is [a bug of its own](busy-move-sheds-calls.md).
 
 **Test.** `long_work.a_move_that_falls_behind_fails_and_says_why`.

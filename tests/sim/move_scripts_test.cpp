@@ -455,5 +455,29 @@ TEST_F(SlowMoveScripts, EachOfManyMovesGetsItsTurns) {
   EXPECT_EQ(claims, events.size());
 }
 
+TEST_F(SlowMoveScripts, ALongRoundThatGainsNothingEndsTheMove) {
+  create_in(1);
+  uint64_t buyer = 0;
+  const auto buy = [&] {
+    const auto held = std::get<api::Held>(ask(event_, api::HoldBest{++buyer, 1}));
+    Operation purchase = operation_on(event_, api::Purchase{held.hold});
+    purchase.payload = cluster_.random().bytes(16'000);
+    chief_.call(purchase, kLimit, [](const channel::Completion&) {});
+  };
+  while (buyer < 52) buy();
+  cluster_.run_for(1s);
+  ask(event_, api::MoveEvent{2});
+  // Purchases come at the move's pace, so each round takes about 13 s.
+  const Instant began = cluster_.now();
+  api::Placement placement{.bound_for = 2};
+  for (Instant due = began; placement.bound_for && due < began + 30s; due += 250ms) {
+    cluster_.run_for(std::max<Duration>(due - cluster_.now(), 0us));
+    buy();
+    placement = std::get<api::Placement>(ask(event_, api::ReadPlacement{}));
+  }
+  EXPECT_EQ(placement.problem, api::MoveProblem::kTooFast);
+  EXPECT_GT(cluster_.now() - began, 20s);
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -154,7 +154,8 @@ size_t Shipment::send_piece(Instant now) {
       ByteView(crate_).subspan(std::exchange(crate_sent_, crate_sent_ + size), size);
   round_bytes_ += size;
   if (!freezing_ && !gains(now)) {
-    losing_since_ = std::min(losing_since_, now);
+    // All of this round was in vain, though that shows only near its end.
+    losing_since_ = std::min(losing_since_, round_began_);
     if (now > losing_since_ + kLongestLoss) failure_ = MoveProblem::kTooFast;
   }
   const int64_t number = pieces_++;
