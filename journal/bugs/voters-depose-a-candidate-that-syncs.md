@@ -1,4 +1,4 @@
-# Voters deposed a candidate whose own vote was still being synced
+# Voters depose a candidate whose own vote is still being synced (open)
 
 **Found** by the simulator, on a rare seed of `CrawlingDisks.AFailoverTakesNineSyncsAndTheWinnerStays`.
 
@@ -6,9 +6,10 @@
 
 **Cause.** A candidate's vote may wait for an earlier write's two syncs, and then needs its own two. A voter's may take one. Voters waited at most 1 s after their own, and then backed another trial.
 
-**Fix.** A voter whose own vote took over 1.5 s backs no trial while it hears its candidate, and that has yet to sync its vote, for up to four times as long as its own took.
-Within the conditions of the 3 s no vote takes that long, so there a candidate whose disk hangs is replaced as soon as before.
+**Tried, and undone.** A voter whose own vote had taken over 1.5 s backed no trial while its candidate had yet to sync, for up to four times as long.
+That mended the script. But an outside tester (a model) then let all disks hang for 10 s in a failover, and brought back all but the candidate's (`disks-1`).
+One past hang passed for a crawl, and three sound voters elected nobody for 39 s. That is inside the conditions of the 3 s, and this bug is outside them, so the rule was taken out.
 
-**Cost.** Where disks crawl and the candidate's also hangs, the next election comes that much later.
+**Left to try.** The same rule, but only if the voter's sync before its vote was slow too, and with a cap.
 
-**Test.** `CrawlingDisks.ACandidateWhoseVoteTakesLongestIsWaitedFor`.
+**Test.** `CrawlingDisks.ACandidateWhoseVoteTakesLongestIsStillDeposed` asserts the miss.

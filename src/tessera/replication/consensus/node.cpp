@@ -200,7 +200,7 @@ void Node::on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask) {
     const bool led = leader() != nullptr ||
                      leader_heard_ > context.now - context.settings.election_timeout * 3 / 4;
     // With a hung disk it could not follow this with a vote, and would only prop up a loser.
-    if (led || !log.vote_synced() || candidate_syncs()) return;
+    if (led || !log.vote_synced()) return;
     // It would never hear this replica, unless its log undid the entry that replaces it.
     if (from.stray && !context.membership.members[from.from].has_left(from.name)) return;
     context.backed |= only(from.from);
@@ -310,21 +310,7 @@ void Node::on_synced(WriteId write, Duration mark_wait) {
   // A term that began only for want of a proof has no election to wait for.
   if (!abstains())
     disks_due_ = context.now + std::min(2 * took, 4 * context.settings.election_timeout);
-  // A vote takes up to four syncs, and this one may have taken only one. Within the conditions of a
-  // failover's 3 s, a candidate whose disk hangs must not be waited for.
-  const bool crawls = took > 6 * context.settings.election_timeout;
-  candidate_due_ = context.now + (crawls ? 4 * took : 0us);
   count_votes();
-}
-
-// A replica acknowledges nothing until its vote is synced.
-bool Node::candidate_syncs() const {
-  const peers::Context& context = parts_.context;
-  if (context.now >= candidate_due_ || voted_for_ == kNoReplica || voted_for_ == context.id)
-    return false;
-  const peers::Peer& candidate = parts_.roster[voted_for_];
-  return parts_.roster.alive(voted_for_) && candidate.header.term == context.term &&
-         candidate.status.matched == Index{} && parts_.roster.electable(voted_for_);
 }
 
 void Node::poll_election() {

@@ -89,7 +89,6 @@ class Node {
   void copy_from(ReplicaId witness);
   [[nodiscard]] bool copying() const { return parts_.context.witness != kNoReplica; }
   [[nodiscard]] bool abstains() const { return probation_ && probation_->abstains(); }
-  [[nodiscard]] bool candidate_syncs() const;
   [[nodiscard]] bool may_stand() const;
   [[nodiscard]] Ballot ballot() const;
 
@@ -111,8 +110,7 @@ class Node {
   ReplicaId last_leader_ = kNoReplica;
   Term inherited_term_{};
   Instant election_due_;
-  Instant disks_due_;      // No new election starts before this.
-  Instant candidate_due_;  // Nor before this, while its candidate's vote waits for the disk.
+  Instant disks_due_;  // No new election starts before this.
 };
 
 }  // namespace tessera::consensus
