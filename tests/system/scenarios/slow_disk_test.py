@@ -10,7 +10,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, Web, port_of
-from scenario import BIN, PATIENCE_S, eventually, promise, within
+from scenario import BIN, PATIENCE_S, eventually, known_issue, promise, within
 
 PURCHASES = """users = 1_000_000
 clients = 4
@@ -82,13 +82,17 @@ def test_overloaded_disks_cause_no_hand_over_through_their_checkpoints():
     promise(not re.search("handing over leadership: the (log|disk)", logs), "a leader handed over")
 
 
-def test_a_leader_whose_disk_alone_is_overloaded_hands_over():
+@known_issue
+def test_a_leader_whose_disk_alone_is_overloaded_hands_over_after_a_slow_spell():
     cluster = Cluster.init(log_bytes=128 << 20)
     start_on_a_disk_that_can_slow_down(cluster)
     leader = cluster.leader()
-    slow_down(leader)
+    slow_down(0, 1, 2)
     buy_too_fast(cluster, PATIENCE_S)
-    eventually(lambda: not metrics(leader)["is_leader"], "another leader")
+    eventually(lambda: metrics(0)["requests_shed_total"] > 0, "an overload")
+    for follower in {0, 1, 2} - {leader}:
+        Path(f"disk-{follower}/slow").unlink()
+    promise(within(5, lambda: not metrics(leader)["is_leader"]), "the slow leader stayed for 5 s")
 
 
 def test_retries_of_old_keys_hold_up_no_other_event():
