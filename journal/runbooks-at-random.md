@@ -26,27 +26,39 @@ A seed fixes the faults, not their timing. Each story has its own random numbers
 
 ## What it catches in release 0.3.0
 
-There the operator leaves out `--vacated`, which that release lacks. Of seeds 1 to 50, 29 fail. A seed stops at its first failure, so common bugs hide rare ones.
+There the operator leaves out `--vacated`, which that release lacks. Of seeds 1 to 50, 29 failed with the test's first version (1c076652). Nineteen of those were run again with all the faults in, and 18 failed.
+A seed stops at its first failure, so common bugs hide rare ones. Each failure was matched to its bug by its steps and messages, not by trying that bug's fix alone.
 
 | Bug | Seeds | How it shows |
 |---|---|---|
-| [A fresh copy is not synced](bugs/a-fresh-copy-is-not-synced.md) | 3, 33, 37, 46 | After a power cut a majority has cut files, and the group is gone |
-| [`vouch` takes a log that ends in zeros](bugs/vouch-takes-a-log-that-ends-in-zeros.md) | 11, 41 | A confirmed purchase's retry gets `unknown_hold`, or the replicas diverge |
-| [Vacated copies still start](bugs/vacated-copies-still-start.md) | 15, 26, 36, 39 | Old hosts give away a sold seat |
-| [An unused `vouch` overrules a stay](bugs/unused-vouch-overrules-a-stay.md) | 27, 28, 47 | A confirmed order is gone |
-| [Deploying again strands every sale](bugs/deploying-again-strands-every-sale.md) | 4, 24 | All are learners for good |
-| [Old hosts hide a moved minority](bugs/old-hosts-hide-a-moved-minority.md) | 2, 9, 25, 35, 38 | The moved replicas never get their votes |
+| [A fresh copy is not synced](bugs/a-fresh-copy-is-not-synced.md) | 3, 9, 33, 41 | After a power cut a majority has cut files, and the group is gone |
+| [Vacated copies still start](bugs/vacated-copies-still-start.md) | 15, 26, 36 | Old hosts give away a sold seat |
+| [An unused `vouch` overrules a stay](bugs/unused-vouch-overrules-a-stay.md) | 2, 27, 28, 47 | A confirmed hold is gone, or two buyers get one order number |
+| [Deploying again strands every sale](bugs/deploying-again-strands-every-sale.md) | 4 | All are learners for good |
+| [Old hosts hide a moved minority](bugs/old-hosts-hide-a-moved-minority.md) | 25 | The moved replicas never get their votes |
 | [Deleted state files go unnoticed](bugs/deleted-state-files-go-unnoticed.md) | 21 | The replica sells on |
-| [A wrong group size is taken](bugs/a-wrong-group-size-is-taken.md) | 34, 42, 45, 48 | The start is not refused |
+| [A wrong group size is taken](bugs/a-wrong-group-size-is-taken.md) | 34, 42 | The start is not refused |
+| [`vouch` takes a log that ends in zeros](bugs/vouch-takes-a-log-that-ends-in-zeros.md) | 11 and 41 of the first version, whose moves drew other faults | A confirmed purchase's retry gets `unknown_hold`, or the replicas diverge |
 
-Seeds 6, 10, 40 and 50 also leave a group without a majority, after power cuts that follow a move.
+Seeds 10 and 11 fail too, after bad copies, and were not matched to a bug.
+
+## What it found in 0.4.0, before its release
+
+| Find | Outcome |
+|---|---|
+| The end block of a finished segment was erased without a sync. After a power cut, `vouch` took a copy that lacked the newest segment, and sales were lost | Known in part. The erasure is now synced |
+| In a small state, one flipped bit of a payload kept the state from opening. On a majority, that ended the group | Known in part. Such a replica now keeps its vote |
+| `vouch` refused a whole copy that came back to a host where its replica had been killed | [Mended where `vacate` runs](bugs/a-repeated-vacate-mends-nothing.md) |
 
 ## Failures that were the test's own
 
 - After a restore it forgot that a buyer had asked for an order, and called the order in the backup a stranger's.
-- A SIGKILL can tear a write on a tmpfs, as a power cut can on a disk. `vouch` then refuses a whole copy, as the manual says that it will. So the operator passes `--accept-loss` for that one message, and only for a whole copy of a replica that was killed. The buyers still allow no loss.
+- A SIGKILL can tear a write on a tmpfs, as a power cut can on a disk. `vouch` then refuses a whole copy, as the manual says that it will. So the operator passes `--accept-loss` for that message, but only for a whole copy of a replica that was killed and not vacated.
+  It does the same when a whole copy returns to a host that was not vacated, and does not fit the mark there. The buyers still allow no loss.
+- It moved a replica back to an address that `replace` had left, and ignored the command that `status` then gave it.
 
 ## What it does not do
 
+It leaves out two faults that no rule covers: a majority of old hosts that were not vacated, and damage to every replica's state (`--with every-state-damaged`).
 It has one group, so no event moves. It has no upgrade, no wrong clock, and no hold that ends. A power cut takes the contents of files, but undoes no rename or deletion; `storage.PowerCut` does that on a fake disk.
 It allows 60 s for every wait, so it checks none of the promised times.
