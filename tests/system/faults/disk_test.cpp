@@ -31,6 +31,10 @@ class Disks : public Rig {
 
   void expect_b_to_rejoin_before_it_leads() {
     restart({b});
+    expect_b_to_have_rejoined();
+  }
+
+  void expect_b_to_have_rejoined() {
     EXPECT_EQ(status(b).host.rejoins, 1);
     steer_to(b);
     EXPECT_EQ(report(b).role, Role::kLeader);
@@ -68,7 +72,16 @@ TEST_F(Disks, ABitFlippedInACheckpoint) {
   value_of(admin->call({0, b}, admin::Checkpoint{}, 30s).value);
   cluster->stop({0, b});
   ASSERT_GT(flip_bits("state", ".sst", 100), 0);
-  expect_b_to_rejoin_before_it_leads();
+  restart({b});
+  // Its log is sound, so it keeps its vote until it knows that it can be spared.
+  until("its rejoining", [&] {
+    const std::optional<admin::Status> now = admin->call({0, b}, admin::GetStatus{}).value;
+    if (!now || now->host.rejoins > 0) return now.has_value();
+    EXPECT_FALSE(now->report.ready);
+    EXPECT_EQ(now->report.applied, Index{});
+    return false;
+  });
+  expect_b_to_have_rejoined();
 }
 
 // tests/host/rocks and tests/host/storage strike at each step by count. Here it is by the clock.
