@@ -11,10 +11,11 @@ An outside tester (a model) found it, with the script `upgrade-5`.
 A second way into the same trap turned up while reading. In format 3, two groups that had never started each blocked the other's write-off, because every other group had to answer.
 Now a silent group that has never begun is passed over. If it has a live event, which may have moved on to the other, the write-off needs `--accept-loss`.
 
-**Groups that 0.3.0 has already enrolled.** No entry of format 4 can write off a group that has begun. From format 5, group 0 does so if it has no live event there and has never been sent the group's addresses, which come with every step, `Enlist` included.
-The command also asks the other groups for such events. It takes no `--accept-loss`, because a group that began in format 3 and was switched while cut off looks the same, and would sell on.
-The switch needed every group, and the write-off needs the switch. So `upgrade finish` passes over such a group if it is silent, and fails only at its end.
-`restore` gives group 0 every group's addresses, since a restored group does not wait. A test that had been there before showed that need.
-An operator who tried to move an event from group 0 to the waiting group has given group 0 its addresses. That group must still reach group 0 to retire.
+**Groups that 0.3.0 has already enrolled.** No entry of format 4 can write off a group that has begun. From format 5 one can, if the group has just told the command that it waits, and group 0 has never been sent its addresses. Those come with every step, so no `Enlist` has been accepted.
 
-**Test.** `scenarios.write_offs`, and `Enrolment.AnOperatorsNoteIsUndoneOnlyForAGroupThatNeverCameAndHasNoEvent`.
+**A first try lost sales.** Commit 5a48f2e8 also wrote off such a group when it was silent, if it had no live event. An outside tester (a model) showed, with the script `estate-1`, that a group which began in format 3 and was switched while cut off looks the same.
+That one does not wait, so an event could later move there and sell. A silent group is now refused again.
+
+**What is left.** Such a group whose machines are gone cannot be written off. It would take a ban in every other group, and in each that is added later, which was not built. Nor can one to which group 0 has tried to move an event, since that stores its addresses.
+
+**Test.** `scenarios.write_offs`, and `Enrolment.AnOperatorsNoteIsUndoneOnlyForAGroupThatWaitsAndNeverCame`. `so_is_one_whose_machines_are_gone` is expected to fail.

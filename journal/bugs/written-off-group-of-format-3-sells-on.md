@@ -21,6 +21,9 @@ Any upgraded replica asks for the receipt, since its leader may be older. `resto
 
 **Cost.** A group of format 3 needs group 0 once after its upgrade. If every replica is upgraded while group 0 is out of reach, it confirms nothing until group 0 answers or `upgrade finish` has run.
 
+**Two slips in that fix.** An outside tester (a model) found them, with the scripts `estate-2` and `estate-5`. Only a leader reported the wait, so `status` let a rolling upgrade go on until nothing sold. Now each replica does, at once.
+And new events were placed in such a group, since it shows as open. A client now asks each group where an event of its own would be, and avoids one that tells it to wait. The group cannot show as `waiting`, which the tools take for proof that it never sold.
+
 **What no fix reaches.** The written-off group may still run 0.3.0 or earlier, cut off with a web host of its own age. No program of this release then sees the sale.
 A newer web host could only ask group 0 before each sale, and then no group would sell while group 0 is down. [late4-3](late4-3-written-off-group-sells-outside-every-backup.md) has the argument.
 

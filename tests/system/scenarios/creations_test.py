@@ -98,6 +98,45 @@ def test_each_event_may_be_created_under_the_same_key():
     promise(list(live_events(cluster)) == ["saturday"], live_events(cluster))
 
 
+def test_a_refused_import_stays_refused_when_the_same_file_gets_the_name():
+    cluster = Cluster.up(replicas=1)
+    web = cluster.gateway()
+    # Earlier releases find other runs in this row.
+    file = "section,row,seat,price\n" + "".join(f"S,A,{seat},10\n" for seat in (1, 3, 2, 4))
+    cluster("event", "create", "gala", "--grid", "1x1x5")
+    refused = web("POST", IMPORT + "gala", file, "first")
+    assert refused[1]["code"] == "name_taken", refused
+    cluster("event", "archive", "gala", "--yes", "--force")
+    assert web("POST", IMPORT + "gala", file, "second")[0] == 201
+    again = web("POST", IMPORT + "gala", file, "first")
+    promise(again == refused, again)
+
+
+def test_the_rename_with_the_later_position_wins():
+    cluster = Cluster.up(groups=2, replicas=1, balance="off")
+    web = cluster.gateway("--call-timeout-ms", 1000)
+    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
+
+    def rename(name):
+        return web("POST", f"/v1/events/{event}/rename", {"name": name}, name)[1]
+
+    def entries():
+        return [one for one in cluster.status() if one["group"] == 1][0].get("last_index", 0)
+
+    eventually(lambda: "position" in rename("ball"), "the gateway to know the event")
+    cluster.stop((0, 0))
+    before = eventually(entries, "group 1")
+    eventually(lambda: rename("first")["outcome"] == "unknown" and entries() > before, "its claim")
+    cluster.start_all()
+    second = eventually(lambda: rename("second").get("position"), "the second rename")
+    cluster.stop((0, 0))
+    cluster.start_all()
+    first = eventually(lambda: rename("first").get("position"), "the retry")
+    assert int(first) < int(second), (first, second)
+    promise(live_events(cluster) == {"second": event}, live_events(cluster))
+    promise(cluster.json("event", "show", "first")["event"] == event, "its name finds nothing")
+
+
 def test_a_retried_creation_names_the_group_that_has_the_event():
     cluster = Cluster.up(groups=2, replicas=1)
     web = cluster.gateway()

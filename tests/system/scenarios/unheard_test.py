@@ -64,9 +64,10 @@ def test_a_group_takes_no_event_until_it_has_reached_group_0_and_then_needs_it_n
     promise(within(30, lambda: "until it has reached group 0" in cluster(
         "status", check=False).stdout), "status does not say that it waits")
     cluster("event", "create", "play", "--grid", "1x1x5", "--group", 0)
+    promise(cluster.json("event", "create", "ball", "--grid", "1x1x5")["group"] == 0, "placed")
     cluster("event", "move", "play", "--to", 1, "--no-wait")
     create = ("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
-    expect_a_wait(cluster, *create)
+    promise("group_closed" in cluster(*create, check=False).stderr, "it is not refused")
     promise(cluster.json("event", "where", "play")["group"] == 0, "an event has moved there")
 
     shutil.copy(cluster.file, deaf)
@@ -98,6 +99,19 @@ def test_the_first_upgraded_follower_gets_the_receipt_for_its_whole_group():
     for replica in range(3):
         cluster.start(1, replica)
     cluster.sell(event, 2, "--best", 1, "--timeout", "60s")
+
+
+def test_status_stops_a_rolling_upgrade_at_the_first_follower_that_cannot_reach_group_0():
+    cluster, _ = older_cluster(3)
+    deaf = cluster.folder / "deaf.toml"
+    deaf.write_text(cluster.file.read_text().replace("127.1.0.", "127.1.9."))
+    follower = (cluster.leader(1) + 1) % 3
+    cluster.stop((1, follower))
+    cluster.start(1, follower, file=deaf)
+    promise(within(30, lambda: "until it has reached group 0" in cluster.log(1, follower)),
+            "its log does not say why it waits")
+    done = cluster("status", check=False)
+    promise(done.returncode == 2 and "until it has reached group 0" in done.stdout, done)
 
 
 def test_a_restored_group_needs_no_group_0():

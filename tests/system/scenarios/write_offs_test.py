@@ -2,10 +2,10 @@
 
 import shutil
 
-from groups_test import copy_folder, deaf_file, states
+from groups_test import deaf_file, states
 from previous_release_test import OLD, main
 from rig import Cluster, addresses, drop, ip_of
-from scenario import eventually, promise
+from scenario import eventually, known_issue, promise
 
 
 def forget(cluster, group):
@@ -81,19 +81,43 @@ def enrol_a_waiting_group():
 
 def test_a_waiting_group_that_the_previous_release_enrolled_is_written_off_after_the_switch():
     cluster = enrol_a_waiting_group()
-    cluster.stop((1, 0))
-    short = copy_folder(cluster, "short")
-    forget(short, 1)
-    done = short("group", "retire", 1, check=False)
+    listed = shutil.copy(cluster.file, cluster.folder / "listed.toml")
+    done = cluster("group", "retire", 1, check=False)
     promise(done.returncode == 1 and "upgrade finish" in done.stderr, done)
-    done = cluster("upgrade", "finish", check=False)
-    promise("Group 0 has switched" in done.stdout and "group retire 1" in done.stderr, done)
-    promise("written off" in short("group", "retire", 1).stdout, "it is not written off")
-    short("upgrade", "finish")
-    short("backup", "saved")
+    cluster.stop((1, 0))
+    cluster.start(1, 0, file=deaf_file(cluster))
+    eventually(lambda: states(cluster) == ["open", "waiting"], "its upgrade")
+    cluster("upgrade", "finish")
+    promise("written off" in cluster("group", "retire", 1).stdout, "it is not written off")
+    cluster("backup", "saved")
     # If it reaches group 0 after all, it is turned away.
-    cluster.start(1, 0)
-    eventually(lambda: states(cluster)[1:] in (["retiring"], ["closed"], ["retired"]), "its end")
+    cluster.stop((1, 0))
+    cluster.start(1, 0, file=listed)
+    eventually(lambda: [group["state"] for group in cluster.json(
+        "status", file=listed, check=False)["groups"]][1:] in (["closed"], ["retired"]), "its end")
+
+
+@known_issue
+def test_so_is_one_whose_machines_are_gone():
+    cluster = enrol_a_waiting_group()
+    cluster.stop((1, 0))
+    forget(cluster, 1)
+    cluster("upgrade", "finish", check=False)
+    done = cluster("group", "retire", 1, check=False)
+    promise(done.returncode == 0, done)
+
+
+def test_an_empty_group_that_was_switched_while_cut_off_is_not_written_off():
+    """It never reached group 0 either, but it would take events and sell them."""
+    cluster = Cluster.init(groups=2, replicas=1, flags=("--log-format", 3))
+    cluster.start(0, 0)
+    cluster.start(1, 0, file=deaf_file(cluster))
+    eventually(lambda: states(cluster) == ["open", "open"], "the groups")
+    cluster("upgrade", "finish")
+    cluster.stop((1, 0))
+    forget(cluster, 1)
+    done = cluster("group", "retire", 1, "--accept-loss", check=False)
+    promise(done.returncode == 1 and "newest file" in done.stderr, done)
 
 
 def test_a_waiting_group_that_has_closed_is_written_off():

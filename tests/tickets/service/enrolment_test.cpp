@@ -98,19 +98,21 @@ TEST_F(Enrolment, Group0KnowsWhichGroupsCannotHaveSold) {
   EXPECT_EQ(waits(upgraded, 2), ok_);
 }
 
-TEST_F(Enrolment, AnOperatorsNoteIsUndoneOnlyForAGroupThatNeverCameAndHasNoEvent) {
+TEST_F(Enrolment, AnOperatorsNoteIsUndoneOnlyForAGroupThatWaitsAndNeverCame) {
   GroupLog heir(0, 4);
-  for (const GroupId group : {1, 2, 3}) ASSERT_EQ(heir.ask(api::NoteGroups{group, 4, true}), ok_);
-  heir.ask(api::ReserveEvent{.name = "gala", .group = 2, .group_count = 4});
-  api::MoveStep enlist = letter_with(moves::Enlist{3}, 4);
-  enlist.groups = {{3, {"a:1"}}};
+  for (const GroupId group : {1, 2}) ASSERT_EQ(heir.ask(api::NoteGroups{group, 3, true}), ok_);
+  api::MoveStep enlist = letter_with(moves::Enlist{2}, 4);
+  enlist.groups = {{2, {"a:1"}}};
   ASSERT_EQ(heir.ask(enlist), taken_);
+  const auto write_off = [&](GroupId group, bool waits) {
+    return heir.ask(api::WriteOffGroup{.group = group, .says_it_waits = waits});
+  };
   const api::Result too_late = api::Status::kNameTaken;
-  EXPECT_EQ(heir.ask(api::WriteOffGroup{1}), too_late);
+  EXPECT_EQ(write_off(1, true), invalid_);
   heir.format = 5;
-  EXPECT_EQ(heir.ask(api::WriteOffGroup{2}), too_late);
-  EXPECT_EQ(heir.ask(api::WriteOffGroup{3}), too_late);
-  EXPECT_EQ(heir.ask(api::WriteOffGroup{1}), ok_);
+  EXPECT_EQ(write_off(1, false), too_late);
+  EXPECT_EQ(write_off(2, true), too_late);
+  EXPECT_EQ(write_off(1, true), ok_);
   EXPECT_EQ(heir.take(moves::Enlist{1}), refused_);
 }
 

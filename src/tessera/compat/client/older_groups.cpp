@@ -149,8 +149,7 @@ void send_parts(Client& client, const Inquest& inquest) {
 
 }  // namespace
 
-std::vector<GroupId> enrol_older_groups(Client& client, const config::Cluster& file,
-                                        bool for_switch) {
+std::vector<GroupId> enrol_older_groups(Client& client, const config::Cluster& file) {
   const api::Roster roster = require_every_group(client, file);
   const auto listed = static_cast<GroupId>(file.groups.size());
   const auto unaccounted = [](GroupId group) {
@@ -168,7 +167,6 @@ std::vector<GroupId> enrol_older_groups(Client& client, const config::Cluster& f
     const Reply reply = state ? client.call({api::group_scope(group), api::ReadGroup{}}) : Reply{};
     const auto* info = reply.get<api::GroupInfo>();
     if (info == nullptr) {
-      if (for_switch && is_only_enrolled(client, roster, group)) continue;
       throw std::runtime_error(fmt::format(
           "group {0} does not answer. Start it, or if it is not there, write it off: tessera group "
           "retire {0}",
@@ -185,36 +183,6 @@ std::vector<GroupId> enrol_older_groups(Client& client, const config::Cluster& f
   // If one was written off meanwhile, its note has counted as its return.
   require_none_returned(require_every_group(client, file));
   return live;
-}
-
-bool is_only_enrolled(Client& client, const api::Roster& roster, GroupId group) {
-  if (group == api::kHeir || std::ranges::count(roster.begun, group) == 0 || roster.is_gone(group))
-    return false;
-  // No event has this ID, so group 0 names its birthplace, with the names that it has been sent.
-  const api::EventId unborn = api::event_id(api::serial_of(UINT64_MAX), group);
-  const auto located = ask<api::Located>(client, api::kHeir, api::Locate{{unborn}});
-  return std::ranges::count(located.groups, group, &api::GroupNames::group) == 0;
-}
-
-void write_off_enrolled(Client& client, const config::Cluster& file, GroupId absent) {
-  const api::Roster roster = read_roster(client);
-  require_addresses(roster, file, absent);
-  const Inquest inquest = inquire(client, file, roster, absent);
-  for (const auto* events : {&inquest.lost, &inquest.untraced, &inquest.emigrants}) {
-    if (events->empty()) continue;
-    throw std::runtime_error(
-        fmt::format("group {} does not answer, and may have sold {:?}. Start it, and use the "
-                    "newest file",
-                    absent, events->front().name));
-  }
-  const Reply reply = client.call({.command = api::WriteOffGroup{absent}});
-  if (!reply.result) throw std::runtime_error("group 0 does not answer. Repeat the command");
-  if (reply.outcome != Outcome::kDone) {
-    throw std::runtime_error(
-        fmt::format("an earlier `upgrade finish` has enrolled group {}, and only format 5 can undo "
-                    "that. Run this release's `tessera upgrade finish`, and repeat the command",
-                    absent));
-  }
 }
 
 void require_none_returned(const api::Roster& roster) {

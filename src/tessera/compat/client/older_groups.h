@@ -7,17 +7,8 @@
 namespace tessera::client {
 
 // Has group 0 record each group that sells, so that none can be written off from now on. It must
-// come before any group leaves format 3, and returns those that are to switch. With `for_switch`
-// it passes over a silent group that is only enrolled, since its write-off needs the switch.
-std::vector<GroupId> enrol_older_groups(Client& client, const config::Cluster& file,
-                                        bool for_switch);
-
-// Whether the group counts as begun by an operator's word alone, and has never reached group 0.
-// Release 0.3.0's `upgrade finish` gave that word for groups that still waited.
-bool is_only_enrolled(Client& client, const api::Roster& roster, GroupId group);
-// As `write_off`, for such a group. It throws if that may have a live event, since the group could
-// go on selling it.
-void write_off_enrolled(Client& client, const config::Cluster& file, GroupId absent);
+// come before any group leaves format 3, and returns those that are to switch.
+std::vector<GroupId> enrol_older_groups(Client& client, const config::Cluster& file);
 
 // As `write_off`, for a group that may have begun in format 3. It needs every group that has run,
 // and throws if `absent` may have a live event. With `accept_loss` such events are archived

@@ -66,6 +66,8 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
     const auto differs = [&] {
       return entry != nullptr && entry->manifest != event_->reserve.manifest;
     };
+    // An event of the very manifest that was refused has got the name since, or has another origin.
+    if (!differs()) return finish(std::move(name_taken_));
     while (differs() && !event_->older_readings.empty()) take_older_reading();
     if (differs()) drop_decimals();
     if (entry == nullptr || entry->retired || entry->manifest != event_->reserve.manifest)

@@ -38,8 +38,6 @@ constexpr Quirk kNoStandstills{3};
 constexpr Quirk kRefusalsStayBehind{4};
 // Group 0 does not record which groups were founded in a format that waits for its acceptance.
 constexpr Quirk kFoundingsUnrecorded{4};
-// A group that an operator's note has enrolled cannot be written off, though it never came itself.
-constexpr Quirk kAnyEnrolmentIsFinal{4};
 
 // For kFreezeAgesHolds: the frozen events count a gap in the log.
 void note_gap(tenants::Tenants& tenants, uint64_t ms);

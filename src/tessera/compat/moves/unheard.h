@@ -11,6 +11,10 @@ namespace tessera::moves::format_3 {
 // it.
 inline api::GroupNames receipt_of(GroupId group) { return {group}; }
 
+constexpr std::string_view kWhyUnheard =
+    "its group has format 3, and sells nothing until it has reached group 0 once, or "
+    "`tessera upgrade finish` has run";
+
 // It has no receipt, nor has it heard that it was written off.
 bool is_unheard(const Holdings& holdings);
 

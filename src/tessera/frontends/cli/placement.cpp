@@ -5,7 +5,6 @@
 
 #include <thread>
 
-#include "tessera/compat/client/older_groups.h"
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/replacements.h"
 #include "tessera/frontends/cli/sale_session.h"
@@ -170,14 +169,10 @@ void drain(const GroupFlags& flags) {
              flags.no_wait ? "is giving up its events" : "has no events", flags.group);
 }
 
-void write_off(const GroupFlags& flags, GroupSession& session, bool only_enrolled) {
+void write_off(const GroupFlags& flags, GroupSession& session) {
   size_t lost = 0;
   config::edit_cluster(flags.cluster.file, [&](config::Cluster& cluster) {
-    if (only_enrolled) {
-      client::write_off_enrolled(session.client(), cluster, flags.group);
-    } else {
-      lost = client::write_off(session.client(), cluster, flags.group, flags.accept_loss);
-    }
+    lost = client::write_off(session.client(), cluster, flags.group, flags.accept_loss);
     if (flags.group == cluster.groups.size()) cluster.groups.emplace_back();
     cluster.groups.at(flags.group) = {.retired = true};
   });
@@ -258,15 +253,16 @@ void retire(const GroupFlags& flags) {
   // One that was written off may have come back, taken events in, and gone again.
   const bool written_off = std::ranges::count(roster.written_off, flags.group) > 0;
   if (!marked || written_off || std::ranges::count(roster.closed, flags.group) == 0) {
-    const bool only_enrolled = client::is_only_enrolled(session.client(), roster, flags.group);
-    const bool has_run =
-        !written_off && !only_enrolled && std::ranges::count(roster.begun, flags.group) > 0;
+    // Release 0.3.0's `upgrade finish` recorded groups as begun that still waited.
+    const bool has_run = !written_off && std::ranges::count(roster.begun, flags.group) > 0 &&
+                         (!listed || marked ||
+                          client::state_of(session.client(), flags.group, client::kBriefTimeout) !=
+                              GroupState::kWaiting);
     if (flags.group > before.groups.size() || (!listed && has_run)) {
       client::require_every_group(session.client(), before);
       config::name_of(before, flags.group, 0);
     }
-    if (!listed || marked || (!has_run && !session.runs()))
-      return write_off(flags, session, only_enrolled);
+    if (!listed || marked || (!has_run && !session.runs())) return write_off(flags, session);
     // The file is to be given to every host. Its lock waits out an add-group.
     config::edit_cluster(flags.cluster.file, [&](const config::Cluster& cluster) {
       client::require_every_group(session.client(), cluster);

@@ -17,8 +17,7 @@ void finish_upgrade(const ClusterFlags& flags) {
       client::load_options(flags.file, KeyKind::kOperator, flags.key_folder());
   client::Client staff(options);
   admin::Client replicas(options.cluster, options.keys);
-  std::vector<GroupId> groups =
-      client::enrol_older_groups(staff, options.cluster, /*for_switch=*/true);
+  std::vector<GroupId> groups = client::enrol_older_groups(staff, options.cluster);
   std::erase_if(groups, [&](GroupId group) {
     return admin::format_of(replicas, group, kSwitchPatience) == kLogFormat;
   });
@@ -41,7 +40,7 @@ void finish_upgrade(const ClusterFlags& flags) {
     std::fflush(stdout);
   }
   // One that was added just before has the old format, and makes this fail.
-  client::enrol_older_groups(staff, options.cluster, /*for_switch=*/false);
+  client::enrol_older_groups(staff, options.cluster);
   fmt::print("The upgrade is finished: every group runs format {}.\n", kLogFormat);
 }
 

@@ -87,20 +87,23 @@ bool send_write_off(Client& client, GroupId to, const api::WriteOffGroup& comman
           : fmt::format("group {} does not answer. Repeat the command", to));
 }
 
-void require_addresses(const api::Roster& roster, const config::Cluster& file,
-                       std::optional<GroupId> but) {
+size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bool accept_loss) {
+  const api::Roster roster = read_roster(client);
   for (const GroupId group : roster.begun) {
-    const bool is_listed = group < file.groups.size() && !file.groups[group].retired;
-    if (is_listed || roster.is_gone(group) || group == but) continue;
+    if ((group < file.groups.size() && !file.groups[group].retired) || roster.is_gone(group))
+      continue;
     throw std::runtime_error(fmt::format(
         "group {} has run, but this cluster file lacks its addresses. Use the newest file", group));
   }
-}
-
-size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bool accept_loss) {
-  const api::Roster roster = read_roster(client);
-  require_addresses(roster, file);
   const bool is_known = absent < std::max<size_t>(roster.count, file.groups.size());
+  if (std::ranges::count(roster.begun, absent) > 0 && !roster.is_gone(absent) &&
+      state_of(client, absent, kBriefTimeout) == api::GroupState::kWaiting) {
+    if (send_write_off(client, api::kHeir, {.group = absent, .says_it_waits = true})) return 0;
+    throw std::runtime_error(
+        fmt::format("an earlier `upgrade finish` has enrolled group {}, and only format 5 can undo "
+                    "that. Run this release's `tessera upgrade finish`, and repeat the command",
+                    absent));
+  }
   if (is_known && !roster.is_gone(absent)) {
     // It has never sold if group 0's record or its own word says that it waits to be accepted.
     if (send_write_off(client, api::kHeir, {.group = absent, .only_if_it_waits = true})) return 0;

@@ -26,9 +26,6 @@ void require_every_group_heard_of(Client& client, const config::Cluster& file);
 void claim_last_group(Client& client, const config::Cluster& grown, uint8_t format,
                       bool was_listed);
 
-// Throws if `file` cannot lead to a group that has begun.
-void require_addresses(const api::Roster& roster, const config::Cluster& file,
-                       std::optional<GroupId> but = {});
 // Has group 0 answer from now on for a group that it has not accepted. Throws if it has.
 // `accept_loss` and the count of lost events are for compat/client/older_groups.h.
 size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bool accept_loss);

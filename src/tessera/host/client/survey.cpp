@@ -50,8 +50,10 @@ void Survey::ask_until(GroupId group, Duration patience, Duration until, Duratio
                        before = listened_](Reply&& reply) {
     const auto* located = reply.get<api::Located>();
     // A new group is accepted within moments, unless it cannot reach group 0.
-    if (located != nullptr && located->state == api::GroupState::kWaiting && listened_ < until)
-      return ask_until(group, patience, until, timeout);
+    const bool waits =
+        located != nullptr && (located->state == api::GroupState::kWaiting ||
+                               std::ranges::any_of(located->places, &api::Elsewhere::underway));
+    if (waits && listened_ < until) return ask_until(group, patience, until, timeout);
     if (reply.cause == Cause::kTimedOut && group != api::kHeir && listened_ + kPollGap < until) {
       // The caller did not poll for a while, and may do so again.
       const Duration unheeded = net::now() - asked - (listened_ - before);
@@ -59,7 +61,7 @@ void Survey::ask_until(GroupId group, Duration patience, Duration until, Duratio
     }
     // A call that was shed says nothing of the group, so it refuses no creation.
     const bool may_be_open = reply.cause == Cause::kShed && is_named(group);
-    if (located != nullptr ? located->state != api::GroupState::kOpen : !may_be_open)
+    if (located != nullptr ? waits || located->state != api::GroupState::kOpen : !may_be_open)
       report_.groups.push_back(group);
     if (group == api::kHeir && !reply.result) {
       failure_ = std::move(reply);
@@ -68,7 +70,9 @@ void Survey::ask_until(GroupId group, Duration patience, Duration until, Duratio
     }
     count_answer();
   };
-  submit_({.event = api::group_scope(group), .command = api::Locate{}, .timeout = timeout}, follow);
+  // A group of format 3 shows its wait only in what it says of an event, so it is asked for one.
+  const api::Locate unborn{{api::event_id(api::serial_of(UINT64_MAX), group)}};
+  submit_({.event = api::group_scope(group), .command = unborn, .timeout = timeout}, follow);
 }
 
 void Survey::count_answer() {

@@ -143,6 +143,8 @@ struct WriteOffGroup {
   bool last = true;
   // Gives Status::kInvalid unless group 0 has on record that the group cannot sell unaccepted.
   bool only_if_it_waits = false;
+  // The group has just said so. Then it may count as begun, if only a NoteGroups has made it so.
+  bool says_it_waits = false;
 };
 
 // To group 0: for some seconds, place no new event in these. Gives Status::kOk.

@@ -247,6 +247,7 @@ Result Catalogue::run(const api::AmendEntry& command) {
   Entry* entry = find(command.event);
   if (entry == nullptr) return Status::kUnknownEvent;
   if (entry->retired) return Status::kEventArchived;
+  const std::string name = entry->name;
   if (command.name && *command.name != entry->name) {
     const Entry* bearer = bearer_of(*command.name);
     if (bearer != entry) {
@@ -259,9 +260,25 @@ Result Catalogue::run(const api::AmendEntry& command) {
   }
   count(*entry, -1);
   entry->expected_demand = command.expected_demand.value_or(entry->expected_demand);
+  const api::EventEntry shown = entry->shown();
+  if (command.stamp && is_overtaken(entry->event, command.stamp->position)) {
+    // As if the later rename followed it: its own name only goes on finding the event.
+    if (std::erase(entry->former_names, name) > 0)
+      entry->former_names.push_back(std::exchange(entry->name, name));
+  }
   count(*entry, 1);
   save(*entry);
-  return entry->shown();
+  return shown;
+}
+
+bool Catalogue::is_overtaken(api::EventId event, Position rename) {
+  const state::Key key = state::Key::global(kRenamesTable).add(event);
+  if (const std::optional<Bytes> saved = store_.view()->get(key)) {
+    Reader reader(*saved);
+    if (read_stored<Position>(reader, "the catalogue's renames") > rename) return true;
+  }
+  store_.put(key, encode(rename));
+  return false;
 }
 
 Result Catalogue::run(const api::FindEvent& command) const {

@@ -128,6 +128,8 @@ class Catalogue {
   [[nodiscard]] GroupId place(const api::ReserveEvent& command, UnixMs now) const;
   // Adds the entry to its group's load, or for -1 takes it off.
   void count(const Entry& entry, int times);
+  // Whether a rename with a later position has come first. If not, this one's is recorded.
+  bool is_overtaken(api::EventId event, Position rename);
   void note_begun(GroupId group);
   void save_groups();
   // The event that is not retired, or else the newest. Null if none has had the name.

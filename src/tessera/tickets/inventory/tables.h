@@ -19,6 +19,7 @@ enum Tables : state::Table {
   kCatalogueTable = 2,  // event ID -> its entry in the catalogue
   kGroupTable = 7,      // -> the log time, and what restores have left
   kPlacingTable = 10,   // -> the groups where the catalogue places nothing
+  kRenamesTable = 11,   // event ID -> the highest position that a rename of it has stated
   // Under each event.
   kManifestTable = 3,   // -> the packed manifest
   kImageTable = 4,      // -> the journal's index and the event's state, at some cursor

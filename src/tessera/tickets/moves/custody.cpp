@@ -389,6 +389,7 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
                       .spare = holdings_.group.is_spare(),
                       .groups = holdings_.catalogue.noted_groups(),
                       .stalls = stalls_};
+  if (is_unheard()) load.stalls.emplace_back(format_3::kWhyUnheard);
   // Until its first entry, it does not know yet that it is new.
   if (holdings_.group.time() == 0 && group_ != api::kHeir) load.state = GroupState::kWaiting;
   for (const Meter::Reading& reading : readings) {

@@ -140,16 +140,6 @@ api::StepTaken Estate::take(const Refusals& step, Stamp /*stamp*/) {
   return {};
 }
 
-bool Estate::is_enrolled_in_vain(GroupId group) const {
-  // Each step that a group sends brings its names, and so does its Enlist.
-  const auto is_there = [&](const inventory::Catalogue::Listing& listing) {
-    return !listing.retired && (listing.group == group || api::group_of(listing.event) == group);
-  };
-  return !holdings_.has(quirk::kAnyEnrolmentIsFinal) &&
-         std::ranges::count(standing_.own().groups, group, &api::GroupNames::group) == 0 &&
-         std::ranges::none_of(holdings_.catalogue.listings(), is_there);
-}
-
 api::Status Estate::write_off(const api::WriteOffGroup& command, Stamp stamp) {
   const GroupId absent = command.group;
   if (absent == api::kHeir || absent == std::numeric_limits<GroupId>::max() ||
@@ -163,7 +153,11 @@ api::Status Estate::write_off(const api::WriteOffGroup& command, Stamp stamp) {
     return write_off_older(command, stamp);
   // It takes one entry, so that no acceptance can come in the middle.
   if (!command.last || !command.traces.empty()) return api::Status::kInvalid;
-  if (catalogue.has_begun(absent) && !is_enrolled_in_vain(absent) &&
+  // Each step that a group sends brings its names, and so does its Enlist.
+  const bool never_enlisted =
+      command.says_it_waits &&
+      std::ranges::count(standing_.own().groups, absent, &api::GroupNames::group) == 0;
+  if (catalogue.has_begun(absent) && !never_enlisted &&
       !TESSERA_PLANTED("accepted_group_written_off")) {
     TESSERA_MARK("write-off comes too late");
     return api::Status::kNameTaken;

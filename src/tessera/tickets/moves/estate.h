@@ -26,9 +26,6 @@ class Estate {
   api::Status write_off(const api::WriteOffGroup& command, Stamp stamp);
 
  private:
-  // Whether a group that counts as begun has never reached this one, and has no event. Release
-  // 0.3.0's `upgrade finish` enrolled groups that still waited.
-  [[nodiscard]] bool is_enrolled_in_vain(GroupId group) const;
   // The event is to be created here.
   void await(api::EventId event, uint64_t epoch, GroupId from);
   // From now on this group answers for that one.

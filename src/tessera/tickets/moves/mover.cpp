@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "tessera/compat/moves/unheard.h"
+
 namespace tessera::moves {
 namespace {
 
@@ -111,6 +113,9 @@ void Mover::visit() {
     if (std::ranges::count(stalls_, stall) == 0) ports_.warn(stall);
   }
   stalls_ = visit->stalls;
+  // Every replica's status says so at once, but a receipt usually comes within moments.
+  if (agenda_.unheard && needs_heir_ <= now_ - kStalledAfter && !std::exchange(warned_, true))
+    ports_.warn(std::string(format_3::kWhyUnheard));
   visiting_ = true;
   visited_ = now_;
   ports_.visit([visit](Custody& custody) { visit->pay(custody); },
@@ -239,10 +244,6 @@ std::vector<std::string> Mover::stalls() const {
   if (needs_heir_ > now_ - kStalledAfter) return sentences;
   if (agenda_.waits) {
     sentences.emplace_back("its group is new, and sells nothing until group 0 has accepted it");
-  } else if (agenda_.unheard) {
-    sentences.emplace_back(
-        "its group has format 3, and sells nothing until it has reached group 0 once, or "
-        "`tessera upgrade finish` has run");
   } else if (bequeathed_ && errand_->silences > 0) {
     sentences.emplace_back("its group cannot finish retiring until group 0 answers");
   }

@@ -99,6 +99,7 @@ class Mover {
   std::optional<Enrol> enrolment_;  // The heir's answer.
   std::map<GroupId, std::shared_ptr<Partner>> partners_;
   std::vector<std::string> stalls_;
+  bool warned_ = false;  // That the group is unheard.
 };
 
 }  // namespace tessera::moves

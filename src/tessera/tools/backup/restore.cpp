@@ -120,14 +120,6 @@ void pledge(const Path& data_folder, uint8_t format) {
   storage::write_identity(disk, data_folder, *identity);
 }
 
-// As if each had reached group 0 itself, so that none can be written off.
-void introduce_groups(moves::Custody& heir, const config::Cluster& cluster) {
-  for (size_t group = api::kHeir + 1; group < cluster.groups.size(); ++group) {
-    if (!cluster.groups[group].retired)
-      heir.holdings().standing.learn({static_cast<GroupId>(group), cluster.groups[group].names});
-  }
-}
-
 // A restored group's positions follow its replicas' clocks, and so pass those that were lost. That
 // fails if wrong clocks once took them far ahead. Then this host's time of day sets restores apart.
 Index index_after(uint64_t highest, UnixMs backed_up_at, UnixMs clock) {
@@ -221,10 +213,7 @@ Restored restore(const Path& folder, const Contents& contents, const Path& clust
       pledge(data, meta.format);
       const Loaded loaded(folder, group, saved, storage::state_folder_of(data));
       census.settle(loaded.service->custody());
-      if (group == api::kHeir) {
-        newest_event = loaded.service->newest_event();
-        introduce_groups(loaded.service->custody(), cluster);
-      }
+      if (group == 0) newest_event = loaded.service->newest_event();
       const uint64_t lead = loaded.service->note_restore(clock, newest_event);
       meta.index = index_after(last + lead, meta.time, clock);
       loaded.service->freeze(encode_meta(meta))();

@@ -1,0 +1,12 @@
+# The rename with the lower position won
+
+An outside tester (a model) found it, with the script `estate-4`. No release had it.
+
+**How it showed.** A rename timed out while group 0 was down. Another was done, and then the first one's retry. The event had the first name, although that answer had the lower position.
+
+**Cause.** A rename has [the position of its first step](positions-fall-at-a-rename.md), in the event's log, but takes effect in the catalogue.
+
+**Fix.** From format 5 the catalogue stores the highest position that a rename of the event has stated. A rename with a lower one acts as if the other had followed it: its name finds the event, but is a former name.
+Refusing it would be as right, but would fail a call that only had to wait.
+
+**Test.** `scenarios.creations.the_rename_with_the_later_position_wins`.
