@@ -77,6 +77,21 @@ TEST_P(OnRealDisk, StopsOnceAnOlderSegmentIsDeleted) {
   EXPECT_NE(error_.find("0000.seg was deleted"), std::string::npos) << error_;
 }
 
+// Each record leaves a tail of its segment, which the wipe reaches once that segment is finished.
+TEST_P(OnRealDisk, DoesNotTakeItsOwnWipeForAnotherProgramsWrite) {
+  uint64_t index = 1;
+  for (; index <= 20; ++index) {
+    ASSERT_TRUE(await(append(*log_, entry(index, 600 * kKiB))));
+    log_->trim(Index{index - 1});
+  }
+  disk_.set_sync_delay(10ms);
+  log_->wipe();
+  for (; index <= 24; ++index) ASSERT_TRUE(await(append(*log_, entry(index, 600 * kKiB))));
+  disk_.set_sync_delay(0us);
+  std::this_thread::sleep_for(2s);
+  EXPECT_TRUE(await(append(*log_, entry(index)))) << error_;
+}
+
 TEST_P(OnRealDisk, SyncsALoneRecord) {
   ASSERT_TRUE(await(append(*log_, entry(1))));
   EXPECT_EQ(log_->usage().unsynced_bytes, 0);

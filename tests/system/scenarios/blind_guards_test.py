@@ -11,7 +11,7 @@ from scenario import PATIENCE_S, eventually, promise, within
 from wrong_directory_test import file_with_size
 
 
-def test_vouch_refuses_a_second_copy_that_broke_off_before_the_log():
+def break_off_a_second_copy():
     cluster = selling()
     data = cluster.data(0, 0)
     cluster.stop((0, 0))
@@ -24,6 +24,24 @@ def test_vouch_refuses_a_second_copy_that_broke_off_before_the_log():
         shutil.copy(file, "copy")
     replace_folder(data, "copy")
     shutil.rmtree(cluster.marks(0, 0))
+    return cluster
+
+
+def test_vouch_refuses_a_second_copy_that_broke_off_before_the_log():
+    promise_a_refusal_until_the_loss_is_accepted(break_off_a_second_copy())
+
+
+def test_a_start_before_the_vouch_does_not_hide_that_the_copy_broke_off():
+    cluster = break_off_a_second_copy()
+    starts = cluster.log(0, 0).count("serving")
+    cluster.start(0, 0)
+    eventually(lambda: cluster.log(0, 0).count("serving") > starts, "its start")
+    cluster.stop((0, 0))
+    assert any(cluster.data(0, 0).glob("set-aside/*"))
+    promise_a_refusal_until_the_loss_is_accepted(cluster)
+
+
+def promise_a_refusal_until_the_loss_is_accepted(cluster):
     refused = vouch(cluster, 0)
     promise(refused.returncode != 0, "vouch took a copy that lacks a sale")
     assert "log-end is from write" in refused.stderr, refused

@@ -57,6 +57,18 @@ def test_a_copy_back_on_an_earlier_host_waits_for_all():
     promise_a_wait_for_all(cluster, c, (d, e), (a, b))
 
 
+def test_a_copy_waits_for_all_in_format_3_too():
+    cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
+    stop(a, b, c, d, e)
+    moved = c.copy(site=1)
+    moved("vouch", "--yes")
+    promise_a_wait_for_all(cluster, moved, (d, e), (a, b))
+    stop(a, b)
+    sell(cluster)
+    stop(moved, d, e)
+    promise_that_they_stay_behind(cluster, (c,), (a, b))
+
+
 def test_a_start_before_the_vouch_does_not_hide_a_move_back():
     cluster, (a, b, c, d, e) = selling()
     move_away_and_copy_back(c, (a, b, d, e))

@@ -39,6 +39,7 @@ std::optional<Point> checkpoint_of(const storage::Path& aside, bool log_was_read
 void refuse_foreign_files(const storage::Path& aside) {
   constexpr std::array kOwn{"mark?(.new)",
                             "lack",
+                            "log-end",
                             "segments/+([0-9]).seg",
                             "state/spill/+([0-9])",
                             "state/checkpoint?(.new)",

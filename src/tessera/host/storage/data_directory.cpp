@@ -238,10 +238,10 @@ Proof DataDirectory::find_proof(Mark& mark, const FoundLog& found) {
   const Proof proof = mark.lead(proof_, bypassed ? std::optional(Proof::kNone) : std::nullopt);
   if (bypassed) record_move();
   if (proof == Proof::kNewest) forget_move();  // It was killed just as it had caught up.
-  // An earlier release would forget the line of stays of files that have not pledged.
-  const bool moved = proof == Proof::kNone && identity_.pledged >= wire::kStaysFormat &&
-                     has_move_record(disk_, options_, identity_.incarnation);
-  return moved ? Proof::kMovedWithoutVouch : proof;
+  if (!has_move_record(disk_, options_, identity_.incarnation)) return proof;
+  // Before the pledge, a vouch for moved files leaves the proof that earlier releases know.
+  if (proof == Proof::kVouched && identity_.pledged < wire::kStaysFormat) return Proof::kMoved;
+  return proof == Proof::kNone ? Proof::kMovedWithoutVouch : proof;
 }
 
 void DataDirectory::pledge(uint8_t format) {

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "tessera/host/os/path.h"
+#include "tessera/host/storage/end_block.h"
 #include "tessera/host/storage/files.h"
 #include "tessera/host/storage/mark.h"
 
@@ -119,6 +120,12 @@ void finish_clearing(Disk& disk, const Path& folder, Incarnation successor) {
     if (name != kLack && disk.exists(aside / name) && !has_files(disk, folder / name)) continue;
     make_folders(disk, aside);
     disk.rename(folder / name, aside / name);
+    disk.sync_folder(aside);
+  }
+  // It may be all that shows those segments to be short, and the next life would write over it.
+  if (disk.exists(folder / kEndNote) && disk.exists(aside / kSegments) &&
+      !disk.exists(aside / kEndNote)) {
+    disk.rename(folder / kEndNote, aside / kEndNote);
     disk.sync_folder(aside);
   }
   disk.sync_folder(folder);

@@ -222,8 +222,11 @@ void SegmentWriter::wipe_piece() {
   }
   if (from < to) {
     const uint64_t size = std::min<uint64_t>(to - from, kWipePieceBytes);
+    check_files();  // A new stamp must not hide what another program has done.
     file->write(to -= size, filler.span().first(size));
     file->sync();
+    const auto live = std::ranges::find(live_, last->first, &LiveFile::name);
+    if (live != live_.end() && live->stamp) live->stamp = disk_.stamp(folder_ / live->name);
   }
   if (from >= to) stale_.erase(last);
 }

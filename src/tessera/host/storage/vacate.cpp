@@ -8,7 +8,6 @@
 #include "tessera/host/storage/files.h"
 #include "tessera/host/storage/mark.h"
 #include "tessera/host/storage/segment_writer.h"
-#include "tessera/replication/wire/stay.h"
 
 namespace tessera::storage {
 namespace {
@@ -89,7 +88,7 @@ void remove_move_record(Disk& disk, const DirectoryOptions& options, Incarnation
 
 Proof proof_of_vouch(Disk& disk, const DirectoryOptions& options, const Identity& identity,
                      const Path& segments, const LogEnd& end) {
-  if (options.original_vacated || identity.pledged < wire::kStaysFormat) return Proof::kVouched;
+  if (options.original_vacated) return Proof::kVouched;
   if (has_move_record(disk, options, identity.incarnation)) return Proof::kMoved;
   const Checksum life = life_of(identity);
   for (const Path& file : marks_here(disk, options)) {

@@ -9,6 +9,7 @@
 #include "tessera/host/storage/mark.h"
 #include "tessera/host/storage/segment_writer.h"
 #include "tessera/host/storage/vacate.h"
+#include "tessera/replication/wire/stay.h"
 
 namespace tessera::storage {
 namespace {
@@ -187,7 +188,7 @@ void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& read
   }
   // A second copy over a first, if it is broken off, may leave the first one's end block.
   if (lack.empty()) lack = find_sign_of_more(disk, folder, id, life.found);
-  const Path note = options.folder / kEndNote;
+  const Path note = life.folder / kEndNote;
   const FrameNumber noted =
       options.open_note && disk.exists(note) ? read_end_note(*options.open_note(note), id) : 0;
   if (lack.empty() && noted > life.found.end.frame) {
@@ -223,7 +224,7 @@ void bring_back(Disk& disk, const DirectoryOptions& options, const Identity& pre
   write_identity(disk, folder,
                  {options.owner, successor_of_aside(aside).value_or(Incarnation::kNone),
                   Stage::kClearing, present.pledged, present.group_size});
-  for (const char* name : {kState, kSegments}) {
+  for (const char* name : {kState, kSegments, kEndNote}) {
     disk.remove(folder / name);  // A rejoin that was cut short may have left an empty folder.
     if (disk.exists(aside / name)) disk.rename(aside / name, folder / name);
     disk.sync_folder(folder);
@@ -270,7 +271,9 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
   make_folders(disk, options.marks_folder);
   Mark::reset(disk, mark_file(options.marks_folder, options.owner), life_of(life.identity),
               life.found.end, options.random())
-      .lead(std::make_shared<ProofRecord>(options.memory), proof);
+      .lead(std::make_shared<ProofRecord>(options.memory),
+            // An earlier release knows only this proof. Today's also finds the record of the move.
+            life.identity.pledged < wire::kStaysFormat ? Proof::kVouched : proof);
   write_identity(disk, folder, life.identity);
   if (was_aside) remove_aside(disk, life.folder);
   disk.remove(folder / kLack);

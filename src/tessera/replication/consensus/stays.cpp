@@ -187,7 +187,7 @@ bool Stays::on_answer(ReplicaId from, wire::StayAnswer answer) {
       (!began_ || answer.synced == own())) {
     const std::pair who(answer.id, answer.incarnation);
     answers_[who] = std::move(answer);
-    moved_&& began_ ? judge_move() : judge();
+    judge();
   }
   return overturned;
 }
@@ -213,12 +213,13 @@ void Stays::judge_move() {
   for (const auto& [who, answer] : answers_) {
     if (counts(answer)) heard_ |= only(answer.id);
   }
-  confirmed_ |= heard_ == context.others();
+  confirmed_ |= heard() == context.others();
 }
 
 // The best log among those that are counted says who votes. Any may be taken for the best, since to
 // leave out an answer is as safe as to miss it.
 void Stays::judge() {
+  if (moved_ && began_) return judge_move();
   const peers::Context& context = parts_.context;
   const RaftLog& log = parts_.log;
   // A new incarnation must learn every stay that the disk before it had recorded.
