@@ -83,6 +83,7 @@ class Mover {
   Agenda agenda_;
   std::map<api::EventId, std::shared_ptr<Job>> jobs_;
   bool visiting_ = false;
+  bool warned_ = false;  // That the group is unheard.
   Instant visited_ = Instant::min();
   Instant eager_until_;  // A step was taken, and this replica's state is about to show it.
   Instant paced_until_;
@@ -99,7 +100,6 @@ class Mover {
   std::optional<Enrol> enrolment_;  // The heir's answer.
   std::map<GroupId, std::shared_ptr<Partner>> partners_;
   std::vector<std::string> stalls_;
-  bool warned_ = false;  // That the group is unheard.
 };
 
 }  // namespace tessera::moves
