@@ -160,10 +160,10 @@ void Leader::set_member(ReplicaId id, Member member) {
   propose({.membership = std::move(next)});
 }
 
-bool Leader::replace(ReplicaId id, std::string name) {
+bool Leader::replace(ReplicaId id, const std::string& name) {
   if (!may_change(id) || name.size() > Member::kMaxNameBytes) return false;
   if (replacement_) return replacement_->id == id && replacement_->name == name;
-  replacement_ = {id, std::move(name), parts_.context.now};
+  replacement_ = {id, name, parts_.context.now};
   return true;
 }
 

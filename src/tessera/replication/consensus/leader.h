@@ -30,7 +30,7 @@ class Leader {
   // Proposes an entry that only tells the time, if the log would otherwise go a second without one.
   void tell_time();
   // The place is emptied once a quorum of the others has been heard anew, if that is soon.
-  bool replace(ReplicaId id, std::string name);
+  bool replace(ReplicaId id, const std::string& name);
   [[nodiscard]] bool fit_heir(ReplicaId id) const;
   bool hand_over(ReplicaId to);
   void on_status(ReplicaId from, const wire::Status& status) { streams_.on_status(from, status); }

@@ -411,8 +411,8 @@ Instant Replica::poll() {
 
 bool Replica::hand_over(ReplicaId to) { return leads() && parts_->node.leader()->hand_over(to); }
 
-bool Replica::replace(ReplicaId id, std::string name) {
-  return leads() && parts_->node.leader()->replace(id, std::move(name));
+bool Replica::replace(ReplicaId id, const std::string& name) {
+  return leads() && parts_->node.leader()->replace(id, name);
 }
 
 void Replica::pledge(uint8_t format) { parts_->pledge(format); }

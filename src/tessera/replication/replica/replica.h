@@ -103,7 +103,7 @@ class Replica {
   bool hand_over(ReplicaId to);
   // Moves a place to a new machine, which then joins by itself. False unless it leads, no other
   // change is under way, and `id` is another replica.
-  bool replace(ReplicaId id, std::string name);
+  bool replace(ReplicaId id, const std::string& name);
   // Gives up the way back to releases without this format. Every peer that hears of it does the
   // same, and once all have, the leader logs the switch to it.
   void pledge(uint8_t format);
