@@ -55,6 +55,7 @@ Seeds 10 and 11 fail too, after bad copies, and were not matched to a bug.
 - After a restore it forgot that a buyer had asked for an order, and called the order in the backup a stranger's.
 - A SIGKILL can tear a write on a tmpfs, as a power cut can on a disk. `vouch` then refuses a whole copy, as the manual says that it will. So the operator passes `--accept-loss` for that message, but only for a whole copy of a replica that was killed and not vacated.
   It does the same when a whole copy returns to a host that was not vacated, and does not fit the mark there. The buyers still allow no loss.
+- It cut the power before any start had synced a copy, and still took that copy for whole.
 - It moved a replica back to an address that `replace` had left, and ignored the command that `status` then gave it.
 
 ## What it does not do

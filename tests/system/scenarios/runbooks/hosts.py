@@ -107,6 +107,10 @@ class Host(Machine):
         for name, content in files.items():
             self.write(self.data / name, content)
 
+    def has_unsynced_copy(self):
+        return any((self.unsynced / str(file.stat().st_ino)).exists()
+                   for top in ("segments", "state") for file in files_in(self.data / top))
+
     def cut_power(self, rng):
         """Of each copied file that nobody has synced, a part is left, or nothing."""
         self.reboot()

@@ -88,6 +88,9 @@ class Operator:
     def cut_power(self, hosts, rng):
         self.stop(hosts)
         for host in hosts:
+            if host in self.markless and host.has_unsynced_copy():
+                self.markless.remove(host)
+                self.lost.add(host)
             host.cut_power(rng)
         if hosts:
             self.say(f"that was a power cut of {hosts}")
