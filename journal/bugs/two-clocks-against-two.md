@@ -16,7 +16,7 @@ Holds age at the right rate by any clock, and the entry that ends the doubt is f
 | Take the middle | No. It is sure to be within 1 s only if the pairs are under 2 s apart, and could expire a hold before its `expires_at` |
 | Go on however far apart they are | No. Every answer and order carries the time |
 
-The cost is that those times may be up to 5 s early meanwhile, where the group used to answer nothing. Calls that are put off are sent again after each round trip, for up to those 5 s.
+The cost is that those times may be up to 5 s early meanwhile, where the group used to answer nothing. Calls that are put off are [sent again after a pause](put-off-holds-flood-the-group.md).
 
 Clocks that are further apart still stop the group, since no time is near both. Its replicas are then not ready, and `status`, `/readyz` and `/v1/cluster` say why.
 

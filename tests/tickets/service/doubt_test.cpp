@@ -52,6 +52,13 @@ TEST_F(TimeInDoubt, PutsOffOnlyWhatTurnsOnItAndStoresNothingForThat) {
   EXPECT_EQ(api::status_of(send(4, seat(2), 50'000, 2000)), api::Status::kClosed);
 }
 
+TEST_F(TimeInDoubt, AnswersARetryAsTheFirstTime) {
+  const api::Result held = send(2, seat(1), 47'000);
+  ASSERT_TRUE(std::holds_alternative<api::Held>(held));
+  EXPECT_TRUE(is_put_off(send(3, seat(2), 49'000, 2000)));
+  EXPECT_EQ(encode(send(2, seat(1), 49'000, 2000)), encode(held));
+}
+
 TEST_F(TimeInDoubt, CoversAChannelsOwnTimes) {
   send(2, api::SetAside{.channel = "club", .seats = {{5, 2}}, .closes_at = 20'000}, 11'000);
   const api::HoldSeats in_club{.buyer = 1, .seats = {{5, 1}}, .channel = "club"};

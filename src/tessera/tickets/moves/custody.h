@@ -66,13 +66,13 @@ class Custody {
     }
     if (is_step(request)) [[unlikely]]
       return encode(write(request, stamp));
-    if (doubt_ms_ > 0 && turns_on_the_time(request, stamp.time)) [[unlikely]]
-      return encode(api::Result{whereabouts(request.scope)});
     return std::nullopt;
   }
   // What any other write does if its ID is new, for Tenant::apply.
   api::Result decide(tenants::Turn& turn, const Request& request, Stamp stamp) {
     if (Stamp any; TESSERA_PLANTED("elsewhere_stored") && !serves(request.scope, any))
+      return whereabouts(request.scope);
+    if (doubt_ms_ > 0 && turns_on_the_time(request, stamp.time)) [[unlikely]]
       return whereabouts(request.scope);
     if (holdings_.standing.own().write_offs.own && format_3::is_forfeit(holdings_, request))
         [[unlikely]]

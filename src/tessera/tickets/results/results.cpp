@@ -150,7 +150,10 @@ void Results::apply(const Request& logged, Stamp stamp, AnswerSink& sink,
     return;
   }
 
-  const Outcome outcome{stamp, repeat.content, execute()};
+  const ByteView result = execute();
+  if (result.empty()) [[unlikely]]
+    return;
+  const Outcome outcome{stamp, repeat.content, result};
   keep(caller, client, counter, outcome);
   send(outcome, sink);
 }

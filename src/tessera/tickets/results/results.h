@@ -29,6 +29,7 @@ class Results {
   void prefetch_caller(const Request& request) const;
   void prefetch_client(const Request& request) const;
   // For a new ID, calls `execute` and keeps its result. Otherwise answers as the first time.
+  // If `execute` returns no bytes, it has answered by itself, and the ID stays new.
   void apply(const Request& logged, Stamp stamp, AnswerSink& sink,
              absl::FunctionRef<ByteView()> execute, const Identity* identity = nullptr);
   // Whether a free-form key has an outcome. It may wait for the disk.

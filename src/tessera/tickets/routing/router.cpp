@@ -17,6 +17,9 @@ constexpr uint8_t kElsewhereTag = boost::mp11::mp_find<api::Result, api::Elsewhe
 constexpr Duration kAskTimeout = 2s;
 constexpr Duration kLongestAskGap = 100ms;
 constexpr Duration kLeastSearchGap = 20ms;
+// Each try of a write is logged, payload and all.
+constexpr Duration kLeastRetryGap = 250ms;
+constexpr Duration kLongestRetryGap = 1s;
 constexpr size_t kParkedCallBytes = 200;
 
 template <class T>
@@ -96,6 +99,28 @@ void Router::park(uint32_t ticket, channel::Call call) {
   wait.calls.emplace_back(ticket, std::move(call));
 }
 
+void Router::put_off(uint32_t ticket, channel::Call call) {
+  stirred_ = true;
+  if (parked_bytes_ > (call.urgent ? 2 : 1) * kMaxParkedBytes) return shed_.push_back(ticket);
+  const Duration gap =
+      std::clamp<Duration>(now_ - open_[ticket].submitted, kLeastRetryGap, kLongestRetryGap);
+  const Instant due = std::min(now_ + gap, call.deadline);
+  parked_bytes_ += bytes_of(call);
+  put_off_.emplace(due, std::pair(ticket, std::move(call)));
+}
+
+void Router::resume_put_off(Instant due) {
+  while (!put_off_.empty() && put_off_.begin()->first <= due) {
+    auto [ticket, call] = std::move(put_off_.extract(put_off_.begin()).mapped());
+    parked_bytes_ -= bytes_of(call);
+    if (closed_ || call.deadline <= now_) {
+      end(ticket, {.ending = closed_ ? Ending::kClosed : Ending::kTimedOut});
+    } else {
+      dispatch(ticket, std::move(call));
+    }
+  }
+}
+
 void Router::end(uint32_t ticket, channel::Completion completion) {
   completion.sent |= open_[ticket].sent;
   listener_(ticket, completion, open_[ticket].group);
@@ -128,8 +153,10 @@ void Router::on_end(uint32_t ticket, const channel::Completion& completion) {
   if (place) learn(open.scope, *place);
   GroupId next = home_of(open.scope).group;
   reach(next);
-  if (place && next == open.group) return park(ticket, std::move(call));
-  dispatch(ticket, std::move(call));
+  if (!place || next != open.group) return dispatch(ticket, std::move(call));
+  // A Locate would only confirm that, and release the call at once.
+  if (place->group == open.group && !place->underway) return put_off(ticket, std::move(call));
+  park(ticket, std::move(call));
 }
 
 bool Router::learn(api::EventId event, api::Elsewhere place) {
@@ -297,7 +324,9 @@ void Router::on_datagram(GroupId group, const Datagram& datagram, Instant now) {
 
 Instant Router::poll(Instant now) {
   now_ = now;
+  resume_put_off(now);
   Instant next = waits_.empty() && shed_.empty() ? kNever : watch_waits();
+  if (!put_off_.empty()) next = std::min(next, put_off_.begin()->first);
   // By number, because a callback may add a group.
   for (size_t id = 0; id < groups_.size(); ++id) next = std::min(next, watch_group(id));
   stirred_ = false;
@@ -313,6 +342,7 @@ void Router::close() {
   for (const Group& group : groups_) {
     if (group.channel != nullptr) group.channel->close();
   }
+  resume_put_off(kNever);
   end_parked(kNever, Ending::kClosed);
 }
 

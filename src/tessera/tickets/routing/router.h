@@ -91,6 +91,10 @@ class Router {
   Group* reach(GroupId& group);
   void dispatch(uint32_t ticket, channel::Call call);
   void park(uint32_t ticket, channel::Call call);
+  // For a call that its event's own group cannot decide yet. The event's other calls go on.
+  void put_off(uint32_t ticket, channel::Call call);
+  // Takes up those that are due by then.
+  void resume_put_off(Instant due);
   void on_end(uint32_t ticket, const channel::Completion& completion);
   void end(uint32_t ticket, channel::Completion completion);
   void hear(GroupId group);
@@ -113,7 +117,8 @@ class Router {
   // Of those that have left their birthplace.
   absl::flat_hash_map<api::EventId, api::Elsewhere> homes_;
   std::map<api::EventId, Wait> waits_;
-  size_t parked_bytes_ = 0;
+  std::multimap<Instant, std::pair<uint32_t, channel::Call>> put_off_;  // By when each is due.
+  size_t parked_bytes_ = 0;                                             // Of both.
   std::vector<uint32_t> shed_;
   bool stirred_ = false;  // Since the current poll began.
   bool closed_ = false;

@@ -24,7 +24,15 @@ void Tenant::apply(const Request& request, Stamp stamp, AnswerSink& sink,
   if (own.archived_) [[unlikely]]
     return sink.answer(stamp, encode(api::Result{api::Status::kEventArchived}));
   Turn turn(own);
-  const auto execute = [&] { return encode_into(own.lane_->answer, decide(turn)); };
+  const auto execute = [&]() -> ByteView {
+    const api::Result result = decide(turn);
+    const ByteView bytes = encode_into(own.lane_->answer, result);
+    if (!std::holds_alternative<api::Elsewhere>(result) || TESSERA_PLANTED("elsewhere_stored"))
+      return bytes;
+    // It is put off, and its ID stays new.
+    sink.answer(stamp, bytes);
+    return {};
+  };
   if (may_have_identity(request) || request.scope == api::kCatalogue) [[unlikely]] {
     const auto identity = may_have_identity(request) ? identity_of(request) : std::nullopt;
     const Filing filing(request, stamp, own.results_);
