@@ -21,6 +21,26 @@ constexpr Duration kLapTime = 1s;
 // An entry may wait one round trip for a free slot, and takes another to come.
 constexpr int kTripsBehind = 2;
 
+// A foothold cuts a replica off from its own state, so only a sound peer can make it whole again.
+// With none at hand, it is worth that only if some peer can answer clients and none has the entries
+// after `held`.
+bool foothold_is_worth_a_state(const peers::Context& context, const peers::Roster& roster,
+                               Index held, Index point) {
+  bool any_answers = false;
+  bool any_has_entries = false;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    if (id == context.id || !roster.heard_lately(id)) continue;
+    const wire::Status& peer = roster[id].status;
+    // One that is behind as well may be about to take the same foothold.
+    const bool answers = !peer.hollow() && peer.last >= point;
+    if (answers && !peer.damaged) return true;
+    any_answers |= answers;
+    any_has_entries |=
+        (context.hollow ? peer.base : peer.gives_after()) <= held && peer.commit > held;
+  }
+  return any_answers && !any_has_entries;
+}
+
 }  // namespace
 
 CatchUp::Phase CatchUp::phase() const {
@@ -99,6 +119,12 @@ void CatchUp::take_foothold(ReplicaId leader, const CheckpointMeta& point) {
       context_.catching_up &&
       (context_.hollow || !std::holds_alternative<std::monostate>(snapshot_));
   if (!reached && !fetches_state && !out_of_time(point.index)) return;
+  // One that has put a damaged state aside may yet go back to it.
+  const bool has_a_state = !context_.hollow || context_.damaged;
+  if (!reached && has_a_state &&
+      !foothold_is_worth_a_state(context_, roster_, have(*node_.follower()), point.index)) {
+    return;
+  }
   node_.follower()->drop_window();
   if (!state_.skip_to(point)) return;
   if (!reached) {
@@ -271,7 +297,7 @@ bool CatchUp::entries_turned_up(const SnapshotFetch& fetch) const {
 
 ReplicaId CatchUp::snapshot_source() {
   return pick_source([&](const wire::Status& peer) {
-    return !peer.lags() &&
+    return !peer.lags() && !peer.damaged &&
            (context_.hollow ? peer.applied >= log_.base() : peer.gives_after() >= next_);
   });
 }

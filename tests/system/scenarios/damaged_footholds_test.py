@@ -1,0 +1,82 @@
+"""Beside damaged peers, no replica goes ahead of a state that nobody could give it again."""
+
+import os
+
+import scenario
+from machines import all_ready, sell, selling, start, stop
+from readiness_test import await_checkpoints, buy_with_payloads, damage_payload
+from scenario import PATIENCE_S, eventually, known_issue, promise, within
+
+FOOTHOLD = "ahead of its state"
+
+
+def expect_those_that_missed_a_sale_to_mend_a_damaged_majority(size):
+    cluster, machines = selling(size)
+    damaged, sound = machines[:size // 2 + 1], machines[size // 2 + 1:]
+    buy_with_payloads(cluster, len(damaged))
+    await_checkpoints(machines)
+    stop(*sound)
+    sell(cluster)
+    await_checkpoints(damaged)
+    stop(*damaged)
+    for machine in damaged:
+        damage_payload(machine, machine.place)
+    start(*machines)
+    eventually(lambda: all("is damaged" in machine.log() for machine in damaged), "checks")
+
+    def mended():
+        return all_ready(*machines) and cluster("status", check=False).returncode == 0
+    promise(within(PATIENCE_S, mended), "the sound states mend no other")
+    cluster("backup", "backup")
+
+
+def test_one_sound_replica_that_missed_a_sale_mends_two():
+    expect_those_that_missed_a_sale_to_mend_a_damaged_majority(3)
+
+
+def test_two_sound_replicas_that_missed_a_sale_mend_three():
+    expect_those_that_missed_a_sale_to_mend_a_damaged_majority(5)
+
+
+def three_that_sell_from_damaged_states():
+    cluster, machines = selling(3)
+    buy_with_payloads(cluster, 3)
+    cluster("event", "create", "other", "--grid", "10x100x100", "--timeout", "60s")
+    await_checkpoints(machines)
+    stop(*machines)
+    for machine in machines:
+        damage_payload(machine, machine.place)
+    start(*machines)
+    eventually(lambda: all("tries its damaged" in machine.log() for machine in machines)
+               and all_ready(*machines), "their return")
+    return cluster, machines
+
+
+def test_a_damaged_replica_that_is_behind_and_needed_goes_back_to_its_state():
+    cluster, machines = three_that_sell_from_damaged_states()
+    web = cluster.gateway()
+    leader = machines.pop(cluster.leader())
+    away, behind = machines
+    behind.stop()
+    goal = leader.metric("commit_index") + 1500
+    while leader.metric("commit_index") < goal:
+        for _ in range(100):
+            web("POST", "/v1/events/other/holds", {"buyer": "1", "best": {"count": 1}},
+                key=os.urandom(8).hex())
+    away.stop()
+    behind.start()
+    within(PATIENCE_S, lambda: FOOTHOLD in behind.log() or behind.is_ready())
+    promise(behind.is_ready(), "it never goes back to its state")
+    sell(cluster)
+    fetches = behind.log().count("fetching a snapshot")
+    promise(fetches < 100, f"it began {fetches} snapshots")
+
+
+@known_issue
+def test_an_export_has_every_payload_if_each_replica_has_another_damaged():
+    cluster, _ = three_that_sell_from_damaged_states()
+    done = cluster("event", "export", "gala", "--json", "--timeout", "5s", check=False)
+    promise(done.returncode == 0, "no replica can read a page of payloads")
+
+
+scenario.main()
