@@ -14,6 +14,7 @@ class Machine:
 
     def __init__(self, cluster, place, site=1, name=None):
         self.cluster, self.place = cluster, place
+        self.program = PROGRAM
         self.name = name or f"site{site}-r{place}"
         self.ip, self.port = ip_of(0, place, site), port_of(0, place, site)
         self.address = f"{self.ip}:{self.port}"
@@ -32,7 +33,7 @@ class Machine:
         """What `unshare` takes to run the command here."""
         self.memory.mkdir(exist_ok=True)
         return ("--mount", "sh", "-c", 'mount --bind "$0" /dev/shm && exec "$@"', self.memory,
-                PROGRAM, command, "--config", self.home / "cluster.toml", "--group", 0,
+                self.program, command, "--config", self.home / "cluster.toml", "--group", 0,
                 "--replica", self.place, "--data", self.data, "--marks", self.marks)
 
     def __call__(self, command, *flags, **options):
