@@ -82,7 +82,7 @@ def test_an_empty_directory_learns_of_a_wrong_group_size_from_peers_that_start_l
     eventually(lambda: process.poll() or Web(port_of(0, 0) + 2)("GET", "/readyz")[0], "its start")
     cluster.start_all(wait=False)
     sell(cluster, 1)
-    promise(within(PATIENCE_S, process.poll) == 1, "it goes on with the wrong size")
+    promise(within(10, process.poll) == 1, "it goes on with the wrong size")
     assert "founded with 3" in cluster.log(0, 0)
 
 

@@ -125,7 +125,7 @@ def promise_that_they_stay_behind(cluster, old, unaware):
     start(*unaware, *old)
     eventually(lambda: any(machine.is_ready() for machine in old) or all(
         machine.log().count(LEFT_BEHIND) > count for machine, count in zip(old, said)), "the wait")
-    promise(hold(cluster, timeout="1s").returncode != 0, "the seat was held again")
+    promise(hold(cluster, timeout="8s").returncode != 0, "the seat was held again")
     stop(*unaware, *old)
 
 
