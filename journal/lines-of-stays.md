@@ -20,6 +20,7 @@ So a quorum of old copies exists only if a majority was moved at once.
 A replica that asks for witnesses also needs three others to record its stay, and learns the lines from them. By rule 3 it then drops the testimony of old copies, even of those that have not heard the news.
 
 A moved replica tells nobody of its line until its own disk has it. A power cut could otherwise make it take its own stay for a successor's.
+It begins the line only once every place has answered, so [a move that is called off](bugs/a-called-off-move-stops-the-group.md) before then leaves no trace.
 
 ## Options
 

@@ -128,6 +128,25 @@ TEST_P(LeftBehind, ACopyForgetsNoSaleThatItsOriginalMadeAfterTheVouch) {
   EXPECT_FALSE(seats_are_free());
 }
 
+// Until then its original could sell, and so outdate what they had said.
+TEST_P(LeftBehind, ACopyAsksNoWitnessUntilAllKnowOfTheMove) {
+  move({c});
+  node(b).kill();
+  wait(100ms);
+  bool asked = false;
+  world->fabric().set_filter([&](const Packet& packet, Address /*to*/) {
+    asked |= packet.from.ip == node(c).ip() && is<wire::Inquiry>(packet);
+    return false;
+  });
+  node(c).start();
+  wait(3s);
+  EXPECT_FALSE(asked);
+  node(b).start();
+  await_all_ready();
+  EXPECT_TRUE(asked);
+  world->fabric().set_filter({});
+}
+
 TEST_P(LeftBehind, AMovedMajorityNeedsNoWitnessesThatHaveLostTheirDisks) {
   world->fabric().set_filter({});
   buy_the_seats();

@@ -94,11 +94,16 @@ void vouch(const ServeFlags& flags) {
     config::name_of(options.cluster, options.group, id);
     stopped |= only(id);
   }
-  const Index highest =
+  const std::optional<Index> highest =
       server::vouch(options, stopped,
                     flags.accept_loss ? storage::ShortLog::kAccept : storage::ShortLog::kRefuse);
+  if (!highest) {
+    fmt::print("The group has a leader. Start {}: it will catch up, and no longer wait for all.\n",
+               config::replica_name(options.group, options.replica));
+    return;
+  }
   fmt::print("{} will vote from its next start. Its log reaches index {}.\n",
-             config::replica_name(options.group, options.replica), number(highest));
+             config::replica_name(options.group, options.replica), number(*highest));
 }
 
 }  // namespace

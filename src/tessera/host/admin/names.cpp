@@ -33,8 +33,11 @@ std::string describe_wait(GroupId group, ReplicaId replica, const replica::Repor
   if (report.left_behind) {
     return fmt::format(
         "it waits for replica {}: its files were left behind by a move, and the new copy has run "
-        "since. Stop it, and start that copy. Otherwise it rejoins once the others have a leader",
-        fmt::join(ids, " or "));
+        "since. It rejoins once the others have a leader. If the move stands, stop it, and start "
+        "that copy. If the move was called off and these files are the newest, vacate that copy, "
+        "stop the group, run `tessera vouch --group {} --replica {} --yes --vacated` on this host "
+        "and as its user, and start the group",
+        fmt::join(ids, " or "), group, replica);
   }
   if (report.moved) {
     return fmt::format(

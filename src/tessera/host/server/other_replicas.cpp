@@ -104,7 +104,7 @@ std::string find_objection(const Options& options, const Answers& answers, bool 
     if (status.report.leader == options.replica) {
       this_place_leads = true;  // It may have only just stopped.
     } else if (status.report.leader != kNoReplica) {
-      throw std::runtime_error(
+      throw OthersLead(
           "the group has a leader, so this replica needs no vouching: start it and it will catch "
           "up, on an empty directory if it has diverged");
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <stdexcept>
 
 #include "tessera/host/server/server.h"
 
@@ -13,6 +14,11 @@ using Statuses = std::map<ReplicaId, admin::Status>;
 Membership newest_members(const Statuses& statuses);
 // Whether one of these would get a majority from them, as it counts votes. True in doubt.
 bool can_elect(const Statuses& voters);
+
+// The objection to a vouch when another replica leads.
+struct OthersLead : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 // Throws std::runtime_error unless it is sure that the other replicas cannot have a leader without
 // this one. One that is silent counts as a voter, unless it is among `stopped`, or its port is on

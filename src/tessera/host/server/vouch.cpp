@@ -25,15 +25,34 @@ void refuse_root_for_another_user(const std::filesystem::path& data, const char*
                   data.string(), status.st_uid, command, status.st_uid));
 }
 
+// Leaves moved files as a reboot leaves any others, so they catch up once they have heard
+// witnesses. Returns false if they were not moved.
+bool end_move(storage::Disk& disk, const Options& options, Incarnation incarnation) {
+  const storage::DirectoryOptions here = directory_options(options);
+  if (!storage::has_move_record(disk, here, incarnation)) return false;
+  const auto lock = storage::take_lock(disk, here.folder);
+  storage::erase_memory(here.owner);  // First, since only the record lets a repeat get this far.
+  storage::remove_move_record(disk, here, incarnation);
+  return true;
+}
+
 }  // namespace
 
-Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log) {
+std::optional<Index> vouch(const Options& options, ReplicaSet stopped,
+                           storage::ShortLog short_log) {
   refuse_root_for_another_user(options.data_folder, "vouch");
   storage::RealDisk disk;
   settle_files(options);
   const auto identity = storage::read_newest_identity(disk, options.data_folder);
   require_restored_state(options);
-  const Membership members = check_the_others(options, stopped, identity && identity->unused());
+  Membership members;
+  try {
+    members = check_the_others(options, stopped, identity && identity->unused());
+  } catch (const OthersLead&) {
+    if (options.original_vacated && identity && end_move(disk, options, identity->incarnation))
+      return std::nullopt;
+    throw;
+  }
   storage::VoterReaders readers = voter_readers(options);
   if (options.replica < members.size()) {
     readers.by_peers = {members.since, members.members[options.replica].incarnation};

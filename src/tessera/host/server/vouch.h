@@ -7,7 +7,10 @@ namespace tessera::server {
 
 // storage::vouch, for the replica that `serve` would run. It throws std::runtime_error if
 // check_the_others does, or if the next start would not learn of the vouch.
-Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log);
+//
+// A copy whose original is vacated needs no vote by vouch if another replica leads. It then only
+// ends the copy's wait for all, and returns nothing.
+std::optional<Index> vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log);
 
 // Deletes the proof that a stopped replica has on this machine, and vacates its mark, so that the
 // copy of its files that stays here never starts. Returns what it found, for the operator. To find

@@ -13,6 +13,11 @@ constexpr int kCopyPatience = 2;
 // A wait of fewer is part of any start, and not worth a word.
 constexpr int kQuietWait = 2;
 
+// The original of moved files may sell until every place has recorded their line.
+bool may_hear_witnesses(const Stays& stays) {
+  return !stays.left_behind() && (!stays.moved() || stays.confirmed());
+}
+
 }  // namespace
 
 Probation::Probation(Parts& parts, const Stays& stays, Proof proof)
@@ -29,7 +34,7 @@ Probation::Probation(Parts& parts, const Stays& stays, Proof proof)
 void Probation::on_testimony(const wire::PeerHeader& from, wire::Testimony testimony) {
   const peers::Context& context = parts_.context;
   if (!witnesses_ || testimony.asked_by != context.run) return;
-  if (stays_.left_behind() || stays_.is_left_behind(testimony.stay)) return;
+  if (!may_hear_witnesses(stays_) || stays_.is_left_behind(testimony.stay)) return;
   if (waiting()) hindered_ = context.now;
   if (abstains()) led_ = context.now;
   witnesses_->hear(from, std::move(testimony), parts_.log.end(), context.membership);
@@ -62,7 +67,7 @@ bool Probation::on_exposed(std::string_view why) {
 
 void Probation::poll() {
   peers::Context& context = parts_.context;
-  if (!witnesses_ || stays_.left_behind() || !context.due(inquiry_due_)) return;
+  if (!witnesses_ || !may_hear_witnesses(stays_) || !context.due(inquiry_due_)) return;
   inquiry_due_ = context.now + context.settings.heartbeat;
   context.wake_at(inquiry_due_);
   parts_.post.to_peers(context.others(), wire::Inquiry{context.run});

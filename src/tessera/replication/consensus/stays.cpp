@@ -248,6 +248,8 @@ void Stays::judge() {
     if (answer.end() > log.end()) count_up_to(answer.end(), answer.voters);
   }
   if (confirmed_ && newcomer) record({own()});
+  // A line cannot be taken back, so a move that may yet be called off begins none.
+  if (moved_ && !began_ && std::exchange(confirmed_, false)) judge_move();
   if (confirmed_ && asks_first() && !began_) begin();
 }
 
