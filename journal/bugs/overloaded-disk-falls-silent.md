@@ -34,9 +34,7 @@ The first version still wrote 4 MiB at once in one run of five. The leader asked
 | A cap by the rate of commits | It would throttle disks whose syncs are merely slow |
 | Comparing the leader's last sync with its heir's | A volume that is limited by a bucket of tokens looks quick whenever it has any to spare, as it has between its checkpoints |
 
-**Open, and caused by this fix.** A leader whose disk alone is slow holds the group at its rate during the first 12 s of a checkpoint, and for 12 s after its followers' syncs have taken over 50 ms.
-If two followers' syncs keep doing so, it stays for good, and the excess is shed. 0.3.0 handed over in 1 to 2 s. An outside tester (a model) showed that as `disks-2`.
-The followers' latency stands in for their rate, and is never compared with the leader's. They should report whether their own pace has held them back. That has not been tried.
+**Caused by this fix.** A leader whose disk alone was slow could [keep the lead for good](slow-leader-keeps-the-lead.md). It can still hold the group at its rate for a while.
 
 **Cost.** A disk whose every write takes over 100 ms, while its syncs are quick, gets only 512 KiB for each write.
 
@@ -44,4 +42,4 @@ The followers' latency stands in for their rate, and is never compared with the 
 The least backlog of 512 KiB and a rest take over 500 ms beside a checkpoint, on a disk of under 4 MB/s.
 A disk that slows down in the midst of a rush may first have to write one frame of 4 MiB.
 
-**Tests.** `slow_disk.an_overloaded_disk_causes_no_silence`, `overloaded_disks_cause_no_hand_over_through_their_checkpoints`, and `DiskPaces.*`. `hands_over_after_a_slow_spell` is expected to fail.
+**Tests.** `slow_disk.an_overloaded_disk_causes_no_silence`, `overloaded_disks_cause_no_hand_over_through_their_checkpoints`, and `DiskPaces.*`.

@@ -14,13 +14,13 @@ class DiskPaces : public BenchTop {
   }
   void pass(Duration time, Duration checkpoint_for = {}) {
     context.now += time;
-    for (ReplicaId id = 1; id < 5; ++id) hear(id, {.strain_us = followers_sync_us});
+    for (ReplicaId id = 1; id < 5; ++id) hear(id, followers);
     pace.poll(disk, checkpoint_for);
   }
   uint64_t room() { return pace.room(disk); }
 
   LogUsage disk;
-  uint32_t followers_sync_us = 1000;
+  wire::Status followers;
   DiskPace pace{context, roster};
 };
 
@@ -50,6 +50,12 @@ TEST_F(DiskPaces, AHiccupIsForgottenWithTheNextWrite) {
   EXPECT_EQ(room(), 50 * kMiB);
 }
 
+TEST_F(DiskPaces, AShortWriteMakesNoDiskLookSlow) {
+  write(4 * kMiB, 40ms);
+  write(4 * kKiB, 1ms);
+  EXPECT_EQ(room(), 10 * kMiB);
+}
+
 TEST_F(DiskPaces, ALogThatIsFillingUpRestsOnlyForALongCheckpoint) {
   disk.used_bytes = context.settings.log_bytes / 8 * 7;
   write(kMiB, 100ms, 500ms);
@@ -69,13 +75,37 @@ TEST_F(DiskPaces, ALeaderKeepsToItsDiskUnlessTheOthersHaveProvedQuicker) {
   pass(1ms, 1min);
   EXPECT_EQ(room(), UINT64_MAX);
 
-  followers_sync_us = 100'000;
-  pass(1ms);
-  followers_sync_us = 1000;
+  followers.log_full = true;
+  for (int turn = 0; turn < 100; ++turn) pass(50ms);
+  followers.log_full = false;
   pass(10s);
   EXPECT_EQ(room(), kMiB);
-  pass(10s);
+  pass(3s);
   EXPECT_EQ(room(), UINT64_MAX);
+}
+
+TEST_F(DiskPaces, FollowersWhoseSyncsAreSlowMayStillRunAhead) {
+  context.leader = context.id;
+  followers.strain_us = 300'000;
+  write(kMiB, 100ms);
+  disk.unwritten_bytes = kMiB;
+  pass(1ms);
+  EXPECT_EQ(room(), UINT64_MAX);
+  EXPECT_FALSE(context.at_disks_pace);
+}
+
+TEST_F(DiskPaces, FollowersHiccupsDoNotAddUpToASlowDisk) {
+  context.leader = context.id;
+  write(kMiB, 100ms);
+  for (int hiccup = 0; hiccup < 10; ++hiccup) {
+    followers.log_full = true;
+    for (int turn = 0; turn < 3; ++turn) pass(50ms);
+    followers.log_full = false;
+    pass(1s);
+    EXPECT_EQ(room(), kMiB);
+    pass(3s);
+    EXPECT_EQ(room(), UINT64_MAX);
+  }
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, Web, port_of
-from scenario import BIN, PATIENCE_S, eventually, known_issue, promise, within
+from scenario import BIN, PATIENCE_S, eventually, known_issue, promise, system, within
 
 PURCHASES = """users = 1_000_000
 clients = 4
@@ -19,6 +19,13 @@ traffic = {party_size = [[1, 1.0]], payload_bytes = [[16000, 1.0]]}
 mix = {hold_best = 1.0}
 after_hold = {purchase = 1.0, release = 0.0, abandon = 0.0, think_ms = [1, 10]}
 """
+
+
+def init_in_memory(**shape):
+    """The machine's own disk is shared, and would add stalls of its own."""
+    Path("memory").mkdir()
+    system("mount", "-t", "tmpfs", "memory", "memory")
+    return Cluster.init(folder="memory/cluster", **shape)
 
 
 def start_on_a_disk_that_can_slow_down(cluster):
@@ -80,6 +87,17 @@ def test_overloaded_disks_cause_no_hand_over_through_their_checkpoints():
     eventually(lambda: metrics(0)["checkpoints_total"] >= before + 2, "two checkpoints")
     logs = "".join(cluster.log(0, replica) for replica in range(3))
     promise(not re.search("handing over leadership: the (log|disk)", logs), "a leader handed over")
+
+
+def test_a_leader_whose_disk_alone_is_overloaded_hands_over_where_syncs_are_slow():
+    cluster = init_in_memory(log_bytes=128 << 20)
+    start_on_a_disk_that_can_slow_down(cluster)
+    for replica in range(3):
+        Path(f"disk-{replica}/slow_syncs").touch()
+    leader = cluster.leader()
+    slow_down(leader)
+    buy_too_fast(cluster, PATIENCE_S)
+    promise(within(PATIENCE_S, lambda: not metrics(leader)["is_leader"]), "the slow leader stayed")
 
 
 @known_issue

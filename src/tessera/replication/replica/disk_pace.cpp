@@ -14,6 +14,9 @@ constexpr Duration kTimeToCompare = 12s;
 constexpr Duration kLongestWrite = 500ms;
 // The log is still at its disk's pace if it has had to wait this lately.
 constexpr Duration kHoldLasts = 2s;
+// A follower's disk counts as slow for this many times as long as its log has waited. So an
+// overload is remembered from one checkpoint to the next, and a hiccup is not.
+constexpr int kSlowPerWait = 8;
 
 }  // namespace
 
@@ -27,13 +30,19 @@ void DiskPace::rest(Duration wrote_for, uint64_t used_bytes) {
   rests_until_ = std::min(std::max(rests_until_, context_.now) + time, context_.now + kLongestRest);
 }
 
+// A follower's disk is quick enough if its log takes all that it is sent, however long a sync is.
+// One that is no quicker than the leader's shows that as soon as the leader lets it run ahead.
 bool DiskPace::others_are_quick() {
+  const Instant now = context_.now;
+  const Duration passed = now - std::exchange(compared_at_, now);
   ReplicaSet quick = 0;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (Duration(roster_[id].status.strain_us) > kBacklog / 2) {
-      strained_until_[id] = context_.now + kTimeToCompare;
+    if (!roster_.alive(id)) continue;
+    Instant& until = slow_until_[id];
+    if (roster_[id].status.log_full) {
+      until = std::clamp(until + kSlowPerWait * passed, now + kHoldLasts, now + kTimeToCompare);
     }
-    if (roster_.alive(id) && context_.now >= strained_until_[id]) quick |= only(id);
+    if (now >= until) quick |= only(id);
   }
   return context_.membership.is_quorum(quick & context_.others());
 }
@@ -45,7 +54,9 @@ void DiskPace::poll(const LogUsage& usage, Duration checkpoint_for) {
     const Duration sync_time = std::min(usage.last_sync_time, before.last_sync_time);
     const Duration backlog = std::max(kBacklog, kSyncsPerBacklog * sync_time);
     const uint64_t bytes = usage.written_bytes - before.written_bytes;
-    backlog_bytes_ = std::max<uint64_t>(bytes * backlog / wrote_for, kLeastBacklogBytes);
+    // A short write is mostly latency, so it shows only how quick the disk is at least.
+    const uint64_t least = wrote_for < kBacklog / 4 ? backlog_bytes_ : kLeastBacklogBytes;
+    backlog_bytes_ = std::max<uint64_t>(bytes * backlog / wrote_for, least);
     wrote_at_ = context_.now;
     if (checkpoint_for > kLongCheckpoint) rest(wrote_for, usage.used_bytes);
   }

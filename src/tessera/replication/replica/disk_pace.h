@@ -37,7 +37,8 @@ class DiskPace {
   Instant rests_until_ = Instant::min();
   Instant wrote_at_ = Instant::min();
   Instant held_back_at_ = Instant::min();
-  std::array<Instant, kMaxReplicas> strained_until_{};
+  Instant compared_at_ = context_.now;
+  std::array<Instant, kMaxReplicas> slow_until_{};
 };
 
 }  // namespace tessera::replica

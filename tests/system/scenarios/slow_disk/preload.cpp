@@ -1,5 +1,6 @@
 // Slows a process's files down, while a file named `slow` is in its working folder. Its threads
-// then share a disk that writes 10 MB a second, and each read takes 50 ms.
+// then share a disk that writes 10 MB a second, and each read takes 50 ms. While one named
+// `slow_syncs` is there, each sync takes 60 ms.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -40,5 +41,10 @@ extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) 
 extern "C" ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
   if (is_slow()) usleep(50'000);
   return syscall(SYS_pread64, fd, bytes, size, offset);
+}
+
+extern "C" int fdatasync(int fd) {
+  if (access("slow_syncs", F_OK) == 0) usleep(60'000);
+  return static_cast<int>(syscall(SYS_fdatasync, fd));
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

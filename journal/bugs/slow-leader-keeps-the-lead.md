@@ -1,0 +1,27 @@
+# A leader whose disk alone was slow kept the lead
+
+An outside tester (a model) found it. The [fix for overloaded disks](overloaded-disk-falls-silent.md) caused it, and no release had it. Its script was `disks-2`.
+
+**How it showed.** The leader's disk dropped to 2 MB/s. The other disks took 60 ms a sync, or two of them paused for 150 ms every 5 s. The leader stayed for 19 s or more, and thousands of calls were shed. 0.3.0 handed over in 1 to 2 s.
+
+**Cause.** A leader keeps to its disk's rate unless its followers are quicker. It took a follower for slow for 12 s after any sync of over 50 ms. But a sync's latency says nothing of a disk's rate.
+
+**Fix.** The leader now goes by whether a follower's log has room, which each status already says. A follower that is no quicker runs out of room as soon as the leader lets it run ahead.
+It then counts as slow for 2 s, and for eight times as long as it goes on waiting, up to 12 s. So an overload is remembered from one checkpoint to the next, and a hiccup is not.
+
+That alone satisfied the script, but with three replicas and 2,500 purchases a second the leader still stayed. Each small write made a quick follower underrate its own disk, so the leader's next burst left it no room.
+A write of under 25 ms can now only raise the estimate.
+
+**Rejected.**
+
+| Option | Why not |
+|---|---|
+| Comparing the followers' sync times with the leader's | A leader that keeps to its disk syncs in about 100 ms whatever its rate, and so do quick disks with slow syncs |
+| Sending each disk's rate in the status | It changes the wire format, and a lightly loaded disk does not know its rate |
+
+**Cost.** A disk that has only had short writes takes a first burst unchecked, up to the bound of 48 MiB. It is synced in parts.
+
+**Still open.** A slow leader stays during the first 12 s of its checkpoint, and for up to 12 s after its followers were overloaded too. By the code, it also stays while too many followers run out of room at least every 2 s.
+
+**Tests.** `DiskPaces.FollowersWhoseSyncsAreSlowMayStillRunAhead`, `FollowersHiccupsDoNotAddUpToASlowDisk` and `AShortWriteMakesNoDiskLookSlow`, and `slow_disk.a_leader_whose_disk_alone_is_overloaded_hands_over_where_syncs_are_slow`.
+`hands_over_after_a_slow_spell` allows 5 s, and is still expected to fail.
