@@ -80,6 +80,26 @@ def test_a_start_before_the_vouch_does_not_hide_a_move_back():
     promise_a_wait_for_all(cluster, c, (d, e), (a, b))
 
 
+@scenario.known_issue
+def test_vouch_takes_a_whole_copy_back_on_a_host_that_has_booted_meanwhile():
+    cluster, (a, b, c) = selling(3)
+    stop(a, b, c)
+    second = c.copy(site=1)
+    second("vouch", "--yes")
+    bring_up(a, b, second)
+    sell(cluster)
+    stop(a, b, second)
+    c.reboot()
+    c.start()
+    eventually(lambda: "waits for" in c.log(), "its wait")
+    c.stop()
+    second("vacate")
+    shutil.rmtree(c.data)
+    shutil.copytree(second.data, c.data)
+    done = c("vouch", "--yes", "--vacated", check=False)
+    promise(done.returncode == 0, done.stderr)
+
+
 def test_the_sale_that_a_wrong_vouch_lost_can_be_listed():
     cluster, machines = selling(3)
     a, b, keeper = machines

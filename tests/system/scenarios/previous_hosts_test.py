@@ -3,6 +3,7 @@
 import previous_release_test
 from machines import bring_up, hold, sell, selling, start, stop
 from previous_release_test import OLD
+from put_off_test import closing_soon, promise_few_entries_for_one_hold, raise_a_doubt
 from rig import PROGRAM
 from scenario import PATIENCE_S, known_issue, promise, within
 
@@ -44,6 +45,13 @@ def test_going_back_and_forth_in_format_3_keeps_the_proof():
     start(a, b, c)
     within(PATIENCE_S, lambda: "its proof is stale" in c.log() or c.is_ready())
     promise(c.is_ready(), "three replicas with their proofs do not sell")
+
+
+@known_issue
+def test_its_client_pauses_before_it_repeats_a_hold_that_was_put_off():
+    cluster, machines = closing_soon()
+    raise_a_doubt(cluster, machines)
+    promise_few_entries_for_one_hold(cluster, machines[0], program=OLD)
 
 
 previous_release_test.main()

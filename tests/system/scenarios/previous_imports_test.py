@@ -128,6 +128,19 @@ def test_it_never_disowns_an_import_of_this_release():
 
 
 @known_issue
+def test_a_refused_import_stays_refused_when_it_gives_the_same_file_the_name():
+    cluster, new, old = before_the_switch()
+    cluster("upgrade", "finish")
+    create = ("POST", "/v1/imports?name=gala", HEADER + row("A"))
+    cluster("event", "create", "gala", "--grid", "1x1x5")
+    refused = new(*create, "first")
+    assert refused[1]["code"] == "name_taken", refused
+    cluster("event", "archive", "gala", "--yes", "--force")
+    assert old(*create, "second")[0] == 201
+    promise(new(*create, "first") == refused, "it was done at its retry")
+
+
+@known_issue
 def test_an_event_that_it_imported_sells_no_false_pair():
     _, new, old = before_the_switch()
     venue = HEADER + row("A", ("２", "８"))
