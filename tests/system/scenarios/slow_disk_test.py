@@ -1,6 +1,5 @@
 """A disk that has more to do than it can."""
 
-import contextlib
 import itertools
 import os
 import re
@@ -11,7 +10,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, Web, port_of
-from scenario import BIN, PATIENCE_S, Broken, eventually, known_issue, promise, system, within
+from scenario import BIN, PATIENCE_S, eventually, known_issue, promise, system, within
 
 PURCHASES = """users = 1_000_000
 clients = 4
@@ -54,43 +53,6 @@ def metrics(replica):
     return {name: float(value) for name, value in re.findall(r"^tessera_(\w+)\S* (.*)", text, re.M)}
 
 
-def waits_for_a_processor(cluster):
-    """How many seconds each thread of the cluster's processes has waited so far."""
-    waits = {}
-    for process in cluster.processes.values():
-        for thread in Path(f"/proc/{process.pid}/task").iterdir():
-            with contextlib.suppress(OSError):  # It has ended.
-                waits[thread] = int((thread / "schedstat").read_text().split()[1]) / 1e9
-    return waits
-
-
-@contextlib.contextmanager
-def given_processors(cluster):
-    """A promise about time holds only if the machine runs the threads when they are ready."""
-    done = threading.Event()
-
-    def longest_wait():
-        longest, before, last = 0, waits_for_a_processor(cluster), False
-        while not last:
-            last = done.wait(0.25)
-            now = waits_for_a_processor(cluster)
-            longest = max([longest, *(now[one] - before.get(one, 0) for one in now)])
-            before = now
-        return longest
-
-    with ThreadPoolExecutor(1) as pool:
-        watch = pool.submit(longest_wait)
-        try:
-            yield
-        except Broken as broken:
-            done.set()
-            if watch.result() < 0.1:
-                raise
-            print(f"Not judged: {broken}, but a thread lacked a processor for 100 ms.")
-        finally:
-            done.set()
-
-
 def watch_for_silence(replica):
     """Returns a look that fails if entries have waited for 500 ms, and none has committed."""
     seen, changed = None, time.monotonic()
@@ -111,9 +73,8 @@ def test_an_overloaded_disk_causes_no_silence():
     slow_down(0)
     buy_too_fast(cluster, PATIENCE_S)
     look = watch_for_silence(0)
-    with given_processors(cluster):
-        eventually(lambda: look()["requests_shed_total"] > 0, "an overload")
-        within(8, lambda: not look())
+    eventually(lambda: look()["requests_shed_total"] > 0, "an overload")
+    within(8, lambda: not look())
 
 
 def test_overloaded_disks_cause_no_hand_over_through_their_checkpoints():
@@ -121,13 +82,12 @@ def test_overloaded_disks_cause_no_hand_over_through_their_checkpoints():
     start_on_a_disk_that_can_slow_down(cluster)
     slow_down(0, 1, 2)
     buy_too_fast(cluster, PATIENCE_S)
-    with given_processors(cluster):
-        eventually(lambda: metrics(0)["requests_shed_total"] > 0, "an overload")
-        before = metrics(0)["checkpoints_total"]
-        eventually(lambda: metrics(0)["checkpoints_total"] >= before + 2, "two checkpoints")
-        logs = "".join(cluster.log(0, replica) for replica in range(3))
-        handed_over = re.search("handing over leadership: the (log|disk)", logs)
-        promise(not handed_over, "a leader handed over")
+    eventually(lambda: metrics(0)["requests_shed_total"] > 0, "an overload")
+    before = metrics(0)["checkpoints_total"]
+    eventually(lambda: metrics(0)["checkpoints_total"] >= before + 2, "two checkpoints")
+    logs = "".join(cluster.log(0, replica) for replica in range(3))
+    handed_over = re.search("handing over leadership: the (log|disk)", logs)
+    promise(not handed_over, "a leader handed over")
 
 
 def test_a_leader_whose_disk_alone_is_overloaded_hands_over_where_syncs_are_slow():
@@ -174,11 +134,10 @@ def test_retries_of_old_keys_hold_up_no_other_event():
     hold("gala", "first")
     slow_down(0)
     retries = [threading.Thread(target=hold, args=("old", key)) for key in range(0, 5000, 50)]
-    with given_processors(cluster):
-        for retry in retries:
-            retry.start()
-        wait = hold("gala", "second")
-        promise(wait < 0.2, f"a hold waited {wait:.1f} s behind another event's retries")
+    for retry in retries:
+        retry.start()
+    wait = hold("gala", "second")
+    promise(wait < 0.2, f"a hold waited {wait:.1f} s behind another event's retries")
 
 
 scenario.main()
