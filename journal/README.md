@@ -80,6 +80,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | What a replica does in case its whole machine was rolled back | [probation](probation.md) |
 | How a replica proves that its disk is its newest | [proof-in-memory](proof-in-memory.md) |
 | Why a proof that stayed behind on a machine does not count | [stale-proofs](stale-proofs.md) |
+| How to keep any number of old copies from acting | [lines-of-stays](lines-of-stays.md) |
 | When set-aside files may go | [set-aside-files](set-aside-files.md) |
 | How a forgotten vote is kept from counting twice | [late-votes](late-votes.md) |
 | Why random seeds missed their time limits | [slow-seeds](slow-seeds.md) |
@@ -117,6 +118,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | How to check every answer of a large run | [checker](checker.md) |
 | How to make the load | [load-generator](load-generator.md) |
 | How to test faults on real processes | [fault-tests](fault-tests.md) |
+| How to follow the runbooks at random | [runbooks-at-random](runbooks-at-random.md) |
 | Why a browser test failed on a busy machine | [page-test-races](page-test-races.md) |
 | Whether changed tests are as strict as they were | [changed-tests](changed-tests.md) |
 | How the source tree is laid out | [layout](layout.md) |
@@ -153,7 +155,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Fifteenth | [independent-check-15](independent-check-15.md) | |
 | Sixteenth | [independent-check-16](independent-check-16.md) | |
 | Seventeenth | [independent-check-17](independent-check-17.md) | |
-| Those for 0.4.0, and where the refused work is kept | [independent-check-21](independent-check-21.md) | |
+| Those for 0.4.0, and where the refused work is kept | [independent-check-21](independent-check-21.md), [independent-check-22](independent-check-22.md) | |
 
 ## Bugs
 
@@ -593,7 +595,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | An outage that followed a hiccup shed a light load | [outage-after-a-hiccup-sheds](bugs/outage-after-a-hiccup-sheds.md) |
 | `replace` handed out a file with a dead address | [outdated-file-is-handed-out](bugs/outdated-file-is-handed-out.md) |
 | `status` missed an outdated file when the new machine led | [outdated-file-unseen-when-the-new-machine-leads](bugs/outdated-file-unseen-when-the-new-machine-leads.md) |
-| An overloaded disk causes silences and elections (open) | [overloaded-disk-falls-silent](bugs/overloaded-disk-falls-silent.md) |
+| An overloaded disk causes silences and elections | [overloaded-disk-falls-silent](bugs/overloaded-disk-falls-silent.md) |
 | After Back, the page told a clerk not to charge for a sale | [page-after-back-disowns-a-sale](bugs/page-after-back-disowns-a-sale.md) |
 | The page counted a hold down to nothing in an outage | [page-counts-down-in-an-outage](bugs/page-counts-down-in-an-outage.md) |
 | The page hid lines, messages and a limit | [page-hides-lines-and-messages](bugs/page-hides-lines-and-messages.md) |
@@ -629,7 +631,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | The clock of the host that ran `restore` ended holds and lowered numbers | [restoring-clock-decides](bugs/restoring-clock-decides.md) |
 | An EventSource that reconnected in an outage stopped for good | [resumed-stream-is-given-up](bugs/resumed-stream-is-given-up.md) |
 | A retirement deleted a group that had just given a backup its lease | [retirement-ignores-a-late-lease](bugs/retirement-ignores-a-late-lease.md) |
-| Retries of old keys stop other sales while the disk is read (open) | [retries-of-old-keys-stop-other-sales](bugs/retries-of-old-keys-stop-other-sales.md) |
+| Retries of old keys stop other sales while the disk is read | [retries-of-old-keys-stop-other-sales](bugs/retries-of-old-keys-stop-other-sales.md) |
 | A retried addition was "not done", because its bytes had changed | [retry-is-known-by-packed-bytes](bugs/retry-is-known-by-packed-bytes.md) |
 | A test passed although a replica had aborted | [rigs-restart-a-crashed-replica](bugs/rigs-restart-a-crashed-replica.md) |
 | Seats sold that a column ruled out | [ruled-out-seats-sell](bugs/ruled-out-seats-sell.md) |
@@ -678,3 +680,54 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A call that waited for the client's thread ran twice in a copied process | [waiting-call-runs-twice-in-a-copied-client](bugs/waiting-call-runs-twice-in-a-copied-client.md) |
 | A waiting founder never joined the group that had begun | [waiting-founder-never-joins](bugs/waiting-founder-never-joins.md) |
 | A written-off group of format 3 sells on (open) | [written-off-group-of-format-3-sells-on](bugs/written-off-group-of-format-3-sells-on.md) |
+| A backup's lease could be shed | [a-backups-lease-can-be-shed](bugs/a-backups-lease-can-be-shed.md) |
+| A move that was called off stopped the group later | [a-called-off-move-stops-the-group](bugs/a-called-off-move-stops-the-group.md) |
+| A copy waited for a dead peer, and `vouch` refused to end the wait | [a-copy-waits-for-a-dead-peer](bugs/a-copy-waits-for-a-dead-peer.md) |
+| A copy that had lost its vouch needed only three witnesses | [a-copy-without-its-vouch-needs-only-three](bugs/a-copy-without-its-vouch-needs-only-three.md) |
+| In format 3, one move without `vacate` sold a seat twice | [a-move-in-format-3-begins-no-line](bugs/a-move-in-format-3-begins-no-line.md) |
+| A power cut brought back an end block | [a-power-cut-brings-back-an-end-block](bugs/a-power-cut-brings-back-an-end-block.md) |
+| A `vacate` that was cut short and repeated left the log unmended | [a-repeated-vacate-mends-nothing](bugs/a-repeated-vacate-mends-nothing.md) |
+| A file that was replaced under a running replica went unnoticed | [a-replaced-file-goes-unnoticed](bugs/a-replaced-file-goes-unnoticed.md) |
+| A start before the vouch hid that a copy had broken off | [a-start-overwrites-the-end-note](bugs/a-start-overwrites-the-end-note.md) |
+| Erasing a payload under load made replicas exit | [a-wipe-passes-for-a-replaced-segment](bugs/a-wipe-passes-for-a-replaced-segment.md) |
+| A replica with another cluster's key was shown as ready, or blamed its peers | [another-clusters-key-goes-unnamed](bugs/another-clusters-key-goes-unnamed.md) |
+| One host's report of a silent group refused another host's creation | [another-hosts-report-refuses-a-creation](bugs/another-hosts-report-refuses-a-creation.md) |
+| `bench` reported a false flaw after an outage in format 3 and a switch | [bench-forgets-an-outage-at-the-switch](bugs/bench-forgets-an-outage-at-the-switch.md) |
+| A Block, Side or Level column was dropped, and a party sat apart | [block-column-is-dropped-and-a-pair-sits-apart](bugs/block-column-is-dropped-and-a-pair-sits-apart.md) |
+| A move of an event that is busy with random keys sheds calls (partly open) | [busy-move-sheds-calls](bugs/busy-move-sheds-calls.md) |
+| Calling a move off can stop the group as diverged | [calling-a-move-off-can-split-the-history](bugs/calling-a-move-off-can-split-the-history.md) |
+| The documents disagreed in 24 places | [documents-disagree](bugs/documents-disagree.md) |
+| `group drain` gave up during a long copy, after one failed move | [drain-gives-up-during-a-long-copy](bugs/drain-gives-up-during-a-long-copy.md) |
+| The rename with the lower position won | [earlier-rename-wins](bugs/earlier-rename-wins.md) |
+| The end block put one more sync in a row | [end-block-adds-a-sync-in-a-row](bugs/end-block-adds-a-sync-in-a-row.md) |
+| A group stayed down when each replica had another payload damaged | [every-state-is-damaged](bugs/every-state-is-damaged.md) |
+| With every state damaged, an export with payloads gives nothing | [export-meets-every-replicas-damage](bugs/export-meets-every-replicas-damage.md) |
+| A file that parts the odd and even sides passed as a retry | [file-with-parted-sides-passes-as-a-retry](bugs/file-with-parted-sides-passes-as-a-retry.md) |
+| A foothold cost a replica a state that nobody could give it again | [foothold-costs-the-only-sound-state](bugs/foothold-costs-the-only-sound-state.md) |
+| A full link passed for a longer path, and the window opened again | [full-link-passes-for-a-longer-path](bugs/full-link-passes-for-a-longer-path.md) |
+| In format 3, going back to 0.3.0 and upgrading again costs the proof (open) | [going-back-in-format-3-costs-the-proof](bugs/going-back-in-format-3-costs-the-proof.md) |
+| A healthy group was called silent for an event that had left it | [healthy-group-is-blamed-for-a-moved-event](bugs/healthy-group-is-blamed-for-a-moved-event.md) |
+| A leader that was held back took itself for deaf | [held-back-leader-takes-itself-for-deaf](bugs/held-back-leader-takes-itself-for-deaf.md) |
+| `--payload=--json --json` was refused | [joined-value-taken-for-a-missing-one](bugs/joined-value-taken-for-a-missing-one.md) |
+| A group of format 3 recorded no stays | [no-stays-in-format-3](bugs/no-stays-in-format-3.md) |
+| Two old hosts that run 0.3.0 still sell a seat twice (open) | [old-hosts-of-0.3.0-sell-twice](bugs/old-hosts-of-0.3.0-sell-twice.md) |
+| A copy forgot what its original had sold after the vouch | [original-runs-after-the-vouch](bugs/original-runs-after-the-vouch.md) |
+| An event's own manifest was refused for a total | [own-manifest-is-refused-as-a-total](bugs/own-manifest-is-refused-as-a-total.md) |
+| A paced creation outlived its timeout | [paced-creation-outlives-its-timeout](bugs/paced-creation-outlives-its-timeout.md) |
+| After a reload in an outage, the page showed a hold's whole time as left | [page-forgets-its-last-look](bugs/page-forgets-its-last-look.md) |
+| The rest of an operator's large answer was served to any role | [parcel-is-served-to-any-role](bugs/parcel-is-served-to-any-role.md) |
+| Holds that waited for the clocks flooded their group | [put-off-holds-flood-the-group](bugs/put-off-holds-flood-the-group.md) |
+| An import that was refused was done at its retry | [refused-import-is-done-at-its-retry](bugs/refused-import-is-done-at-its-retry.md) |
+| The same file, saved again, was no retry | [resaved-file-is-no-retry](bugs/resaved-file-is-no-retry.md) |
+| A restored cluster that sold showed an event as sold out by dead holds | [restored-group-waits-for-its-own-write](bugs/restored-group-waits-for-its-own-write.md) |
+| A client that was resumed from an image timed out on a healthy group | [resumed-client-tries-every-used-number](bugs/resumed-client-tries-every-used-number.md) |
+| `group retire` from an outdated file left the new machine's payloads | [retirement-misses-a-replaced-machine](bugs/retirement-misses-a-replaced-machine.md) |
+| Returning viewers closed a buyer's new connection | [returning-viewers-close-a-buyers-connection](bugs/returning-viewers-close-a-buyers-connection.md) |
+| A second price was ignored although the row did not sell at the first | [second-price-is-ignored-for-another-rows-price](bugs/second-price-is-ignored-for-another-rows-price.md) |
+| A snapshot keeps a short queue full on a very slow link | [short-queue-stays-full-in-a-rebuild](bugs/short-queue-stays-full-in-a-rebuild.md) |
+| A leader whose disk alone was slow kept the lead | [slow-leader-keeps-the-lead](bugs/slow-leader-keeps-the-lead.md) |
+| A "Step-free access" column was taken for the seats' step | [step-free-column-is-taken-for-a-step](bugs/step-free-column-is-taken-for-a-step.md) |
+| A TLS pool was still cut off if its hellos took over a second | [tls-handshakes-no-longer-take-turns](bugs/tls-handshakes-no-longer-take-turns.md) |
+| A state that could not be opened cost a needed vote | [unopenable-state-costs-a-vote](bugs/unopenable-state-costs-a-vote.md) |
+| Voters depose a candidate whose own vote is still being synced (open) | [voters-depose-a-candidate-that-syncs](bugs/voters-depose-a-candidate-that-syncs.md) |
+| `vouch` spoilt an identity for 0.2.0 | [vouch-spoils-an-identity-for-0.2.0](bugs/vouch-spoils-an-identity-for-0.2.0.md) |

@@ -261,3 +261,22 @@ These came later. A model that did not write them read the first two, and nobody
 | `HoldTime.PassesInAGroupWhoseCommitsTakeSeconds` allows for measured spans without a commit, and the oracle believes a leader's flag on a short gap | Looser, by its author |
 | `Clocks.TwoThatAreSecondsOff`, `AgreementTest.ADifferenceCounts` and `Answers.ThatAParcelHadNoRoomFor` asserted bugs, and were turned round | Unread |
 | `Printing.UsersTextStaysText` expects a bad byte to be spelled out | Unread |
+
+### After f33f1c3c
+
+Six outside testers (models) read these, without running them. They found the rest as strict or stricter.
+
+| Change | Verdict | Since |
+|---|---|---|
+| `BehindSlowLinksAnswersResume` allows 4.5 s for 99% of calls, not 3 s, and has two new bounds | Weaker. The old bound failed 5 seeds of 8 in 0.3.0 too | Kept |
+| 4,096 stalled TLS handshakes may take 256 MiB, not 80 or 96 | Weaker, since they no longer take turns | Kept |
+| `ALongSnapshotOutlasts` excludes a leading source, and bounds wasted bytes | Narrower | Kept |
+| A forbidden hold got 1 s, and a wrong size 60 s | Weaker | 8 s again, and 10 s where it was 2 |
+| The slow leader's hand-over became an expected failure | Weaker | A passing case is back |
+| One test of crawling disks asserts a miss | Weaker, with an undone fix | Open |
+| `stays_test` lost "no writes", the seeds roll back roughly half as often, and two tests of clocks each lost a case | Weaker | Open |
+| An event of a written-off source that runs 0.3.0 has no expected failure for a later group | Covers less | Open |
+| The runbooks' test passes `--accept-loss` in one documented case, and no longer copies before it vacates | Covers less | Open |
+| Three tests of slow disks passed unjudged on a crowded machine | Weaker | Undone. They run alone, with their data in memory, which nobody else has read |
+
+Of the earlier rows, `StaleProofCounts`, the second vouches, `Unproven`, the write-off, the data of 0.2.0, format 3's upgrade, `FarSiteMisses` and `HoldTime` are mended.

@@ -4,7 +4,7 @@ An outside reader (a model) listed them while collecting the promises of 0.3.0. 
 
 | | Subject | What stands |
 |---|---|---|
-| 1 | Payloads on corrections | They are allowed, and openapi.yaml says so ([its bug](openapi-forbids-documented-payloads.md)) |
+| 1 | Payloads on corrections | They are allowed, and openapi.yaml says so |
 | 2 | Which faults can give a wrong answer | The known issues list every case, a fault in memory too |
 | 3 | Two rollbacks | The second need only come before the first has caught up |
 | 4 | A move never ages a hold | It holds from format 4. The known issues say that a group has the faults of its format |
