@@ -4,7 +4,10 @@
 
 #include "host/server/http_get.h"
 #include "system/faults/rig.h"
+#include "tessera/host/storage/directory_parts.h"
+#include "tessera/host/storage/files.h"
 #include "tessera/host/storage/mark.h"
+#include "tessera/host/storage/real_disk.h"
 
 namespace tessera::faults {
 namespace {
@@ -81,6 +84,35 @@ class Rollbacks : public Rig {
     EXPECT_EQ(call({event, api::ReadAvailability{}}, 700ms).cause, client::Cause::kTimedOut);
   }
 
+  // No rule prevents this loss. The load ends first, since what it was told is about to be lost.
+  void choose_the_second_history(const std::function<void()>& before_they_meet) {
+    with_memory = true;
+    start();
+    finish();
+    power_cut({a, b});  // Or they might see C go past its image, and so be witnesses.
+    sell_and_roll_back({c, d, e});
+    restart({a, b, c});
+    const api::HoldId second_sale = hold_the_seats(2);
+    await_ready({a, b, c});
+    before_they_meet();
+    restart({d, e});
+    expect_a_loud_stop();
+    power_cut(all);
+    restart(all);
+    expect_a_loud_stop();
+
+    for (const ReplicaId id : all) cluster->stop({0, id});
+    for (const ReplicaId id : {a, b, c}) {
+      const Ran vouched = run({"vouch", "-g", "0", "-r", std::to_string(id), "--yes"});
+      ASSERT_EQ(vouched.code, 0) << vouched.output;
+    }
+    for (const ReplicaId id : {d, e}) cluster->wipe({0, id});
+    restart(all);
+    await_ready(all);
+    power_cut({a, b});
+    result_of<api::Purchased>(call(purchase_of(second_sale, "after the choice")));
+  }
+
   bool with_memory = false;  // C gets its proof back too, so its own start cannot tell.
 };
 
@@ -147,31 +179,17 @@ TEST_F(Rollbacks, ThatAPeerRemembersGoOnAtTheOperatorsWord) {
   await_ready({a, b, c});
 }
 
-// No rule prevents this loss. The load ends first, since what it was told is about to be lost.
 TEST_F(Rollbacks, WithNoWitnessStopTheGroupLoudlyUntilTheOperatorHasChosen) {
-  with_memory = true;
-  start();
-  finish();
-  power_cut({a, b});  // Or they might see C go past its image, and so be witnesses.
-  sell_and_roll_back({c, d, e});
-  restart({a, b, c});
-  const api::HoldId second_sale = hold_the_seats(2);
-  restart({d, e});
-  expect_a_loud_stop();
-  power_cut(all);
-  restart(all);
-  expect_a_loud_stop();
+  choose_the_second_history([] {});
+}
 
-  for (const ReplicaId id : all) cluster->stop({0, id});
-  for (const ReplicaId id : {a, b, c}) {
-    const Ran vouched = run({"vouch", "-g", "0", "-r", std::to_string(id), "--yes"});
-    ASSERT_EQ(vouched.code, 0) << vouched.output;
-  }
-  for (const ReplicaId id : {d, e}) cluster->wipe({0, id});
-  restart(all);
-  await_ready(all);
-  power_cut({a, b});
-  result_of<api::Purchased>(call(purchase_of(second_sale, "after the choice")));
+// D and E may tell C what it has lost just before they find the other history.
+TEST_F(Rollbacks, ThatTheOtherHistoryRemembersLeaveTheChoiceToTheOperator) {
+  choose_the_second_history([&] {
+    storage::RealDisk disk;
+    storage::replace_file(disk, cluster->data_folder({0, c}) / storage::kLack,
+                          storage::Magic::kLack, bytes_of(std::string_view("a peer remembered")));
+  });
 }
 
 }  // namespace

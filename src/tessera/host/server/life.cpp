@@ -6,6 +6,7 @@
 #include "tessera/host/os/generation.h"
 #include "tessera/host/os/priority.h"
 #include "tessera/host/server/checkpoint_record.h"
+#include "tessera/replication/replica/agreement.h"
 
 namespace tessera::server {
 namespace {
@@ -191,9 +192,15 @@ Instant Life::turn(bool data_ready, bool control_ready) {
   link_.flush(replica_.leads());  // First, since the followers' disks start later than this one.
   log_.flush();
   // This thread may wait for the disk, since its peers have been warned by now.
-  if (divergence_) host_.directory.record_divergence(std::move(*divergence_));
-  divergence_.reset();
+  if (divergence_) record_divergence(*std::exchange(divergence_, {}));
   return due == kNever ? kNever : now + (std::max(due, replicas_now) - replicas_now);
+}
+
+// What a peer remembers of this replica is in that peer's log. Where two histories have met, the
+// operator chooses whether that log stands, so it is no reason to refuse a vouch for these files.
+void Life::record_divergence(const std::string& reason) {
+  host_.directory.record_divergence(reason);
+  if (replica::Agreement::split_in(reason)) host_.directory.forget_lack();
 }
 
 void Life::publish_status() {

@@ -46,6 +46,7 @@ class Life final : private Observer {
   // For each thread that requests wait for.
   void hasten() const;
   void check_state_files() const;
+  void record_divergence(const std::string& reason);
   void publish_status();
   void log_problems(const admin::Status& status);
 

@@ -261,7 +261,11 @@ void DataDirectory::record_lack(std::string_view reason) {
   replace_file(disk_, options_.folder / kLack, Magic::kLack, bytes_of(reason));
 }
 
-void DataDirectory::forget_lack() { disk_.remove(options_.folder / kLack); }
+void DataDirectory::forget_lack() {
+  if (!disk_.exists(options_.folder / kLack)) return;
+  disk_.remove(options_.folder / kLack);
+  disk_.sync_folder(options_.folder);
+}
 
 void DataDirectory::record_move() { write_move_record(disk_, options_, identity_.incarnation); }
 
