@@ -14,7 +14,7 @@ def fill_a_segment(cluster):
     web = cluster.gateway()
     for _ in range(100):
         web("POST", f"/v1/events/gala/holds/hold_{0:016}/purchase", {"payload": "x" * 16_000})
-    assert (cluster.data(0, 0) / "segments/0001.seg").read_bytes()[0] != 0xee
+    assert (cluster.data(0, 0) / "segments/0001.seg").read_bytes()[8:12] == b"TFRM"
 
 
 def expect_a_stop(cluster, file):
