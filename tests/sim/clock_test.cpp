@@ -34,7 +34,7 @@ class ClockSteps : public Scenario {
     start();
     world->oracle().expect_clocks_off(48h);
     hold_ = std::get<api::Held>(result_of(hold_the_seats())).hold;
-    earliest_ = latest_ = world->now() + 15min;
+    due_ = earliest_ = latest_ = world->now() + 15min;
     checked_ = world->oracle().applied();
     ended_ = earliest_;
   }
@@ -76,6 +76,12 @@ class ClockSteps : public Scenario {
     out_ = {};
     was_out_ = false;
   }
+  // Over its first deadline, with no allowance for any fault.
+  Duration true_gain() {
+    const Attempt& read = send(api::ReadHold{hold_});
+    const UnixMs deadline = std::get<api::HoldInfo>(result_of(read)).deadline;
+    return world->now() + static_cast<int64_t>(deadline - read.stamp.time) * 1ms - due_;
+  }
 
   api::HoldId hold_{};
   Instant earliest_;
@@ -113,6 +119,7 @@ class ClockSteps : public Scenario {
 
   static constexpr Duration kNoticed = 100ms;  // A step, from the peers' statuses.
 
+  Instant due_;
   std::vector<Instant> steps_;
   Index checked_{};
   Instant ended_;
@@ -144,6 +151,31 @@ TEST_P(ClockSteps, ThatNoRequestSeesProlongAHoldByUnderASecondEach) {
   }
   wait(1s);
   expect_its_time_left(0s);
+}
+
+// Calls keep the time since the last entry short, so no step is allowed for.
+TEST_P(ClockSteps, UnderLoadLeaveAHoldItsTrueTime) {
+  hold();
+  load(100);
+  for (const Duration error : std::initializer_list<Duration>{1h, 1h + 6s, -24h, 0s, -7s, 0s}) {
+    wait(3s);
+    set_clocks(world->all(), error);
+    wait(1s);
+    EXPECT_LT(std::chrono::abs(true_gain()) / 1ms, 500);
+  }
+}
+
+// Expected to fail: it asserts the gain. An idle group logs the time only once a second.
+TEST_P(ClockSteps, ThatNoRequestSeesStillProlongAHold) {
+  hold();
+  for (int round = 0; round < 3; ++round) {
+    for (const Duration error : {-30s, -38s, 0s}) {
+      wait(10'600ms);
+      set_clocks(world->all(), error);
+    }
+  }
+  wait(1s);
+  EXPECT_GT(true_gain() / 1ms, 500);
 }
 
 TEST_P(ClockSteps, MayComeOneByOneUnderLoad) {

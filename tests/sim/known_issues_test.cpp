@@ -40,6 +40,30 @@ class KnownIssues : public Failover {
     wait(500ms);
   }
 
+  // Returns when A and B were killed, 7 s later.
+  Instant fail_over_behind_slow_links() {
+    start_at_30_mb_a_second();
+    link_bytes_per_s = 2'500'000;
+    longest_queue = 3s;
+    narrow({d, e});
+    wait(1s);
+    const Instant killed = kill({a, b});
+    wait(7s);
+    return killed;
+  }
+
+  // The waits of the calls that began within 2 s of then and were no purchases, ascending.
+  std::vector<Duration> other_waits(Instant since) {
+    std::vector<Duration> waits;
+    for (const Attempt& attempt : world->clients().history()) {
+      const bool purchase = attempt.operation->kind == RequestKind::kKeptPayload;
+      if (purchase || attempt.started < since || attempt.started > since + 2s) continue;
+      waits.push_back(attempt.wait());
+    }
+    std::ranges::sort(waits);
+    return waits;
+  }
+
   // The majority is then B, C and D.
   void start_with_d_hollow(size_t log_bytes, const LoadShape& calls) {
     setup.snapshot_time = 90s;
@@ -94,26 +118,26 @@ TEST_P(KnownIssues, ClientsThatHearLateFillASlowLinkAndTheFailoverTakesOver3s) {
 
 // The purchases alone are more than the links carry, and they are not shed for their wait.
 TEST_P(KnownIssues, BehindSlowLinksAnswersResumeButPurchasesWaitOver3s) {
-  start_at_30_mb_a_second();
-  link_bytes_per_s = 2'500'000;
-  longest_queue = 3s;
-  narrow({d, e});
-  wait(1s);
-  const Instant killed = kill({a, b});
-  wait(7s);
+  const Instant killed = fail_over_behind_slow_links();
   EXPECT_LT(longest_silence(killed), kLimit);
   EXPECT_FALSE(reached("level delay is no queue"));
   EXPECT_GT(percentile(answered_waits(killed, 2s), 90), kLimit);
-  std::vector<Duration> others;
-  for (const Attempt& attempt : world->clients().history()) {
-    const bool purchase = attempt.operation->kind == RequestKind::kKeptPayload;
-    if (purchase || attempt.started < killed || attempt.started > killed + 2s) continue;
-    others.push_back(attempt.wait());
-  }
-  std::ranges::sort(others);
+  const std::vector<Duration> others = other_waits(killed);
   // A client excuses a wait of three times the outage, and then sheds them before they time out.
   EXPECT_LT(percentile(others, 90), 3 * longest_silence(killed));
   EXPECT_LT(percentile(others, 99), 4500ms);
+}
+
+// Any change of timing changes which seeds meet the limit. So the test searches for both kinds.
+TEST_P(KnownIssues, BehindSlowLinksOtherCallsWaitOver3sInSomeRunsOnly) {
+  bool met = false;
+  bool missed = false;
+  for (int tried = 0; tried < 16 && !(met && missed); ++tried, ++setup.seed) {
+    world.reset();
+    (percentile(other_waits(fail_over_behind_slow_links()), 99) < kLimit ? met : missed) = true;
+  }
+  EXPECT_TRUE(met);
+  EXPECT_TRUE(missed);
 }
 
 // The election and the first commit leave less than the round trips that a payload's repair takes.

@@ -170,13 +170,26 @@ TEST_P(WrongClocks, TwoOfFourThatAreFarOffStopTheSaleAndEachSaysSo) {
   until("readiness", [&] { return report(c).ready && report(c).hang.empty(); });
 }
 
+// An earlier format cannot log a doubt, so either pair may be the wrong one.
+TEST_P(WrongClocks, TwoOfFourThatAreSecondsOffStopTheSaleBeforeTheSwitchUntilOneIsSet) {
+  setup.format = kPreviousFormat;
+  start();
+  cut_the_power(-2s);
+  const Attempt& read = expect_no_answer_from({a, b, c, d});
+  node(a).set_clock_error(0s);
+  result_of(read);
+  EXPECT_NEAR(read.stamp.time, true_time(world->now()), 1000);
+}
+
 TEST_P(WrongClocks, TwoOfFourThatAreSecondsOffNeitherStopTheSaleNorAgeAHold) {
   start();
   const api::HoldId hold = std::get<api::Held>(result_of(hold_the_seats())).hold;
-  const auto ends = [&] {
+  const auto ends = [&](Duration slowest_clock = 0s) {
+    const UnixMs earliest = true_time(world->now() + slowest_clock);
     const Attempt& read = send(api::ReadHold{hold});
     const UnixMs deadline = std::get<api::HoldInfo>(result_of(read)).deadline;
     EXPECT_LE(read.stamp.time, true_time(world->now()) + 100);
+    EXPECT_GE(read.stamp.time + 100, earliest);
     return true_time(world->now()) + deadline - read.stamp.time;
   };
   for (const Duration error : {-2000ms, 1500ms, -4500ms, 4500ms}) {
@@ -185,8 +198,10 @@ TEST_P(WrongClocks, TwoOfFourThatAreSecondsOffNeitherStopTheSaleNorAgeAHold) {
     cut_the_power(error);
     leader_among({a, b, c, d});
     wait(6s);
-    const UnixMs split = ends();
+    const Duration slowest = std::min<Duration>(error, 0s);
+    const UnixMs split = ends(slowest);
     EXPECT_GT(split + 100, before);
+    EXPECT_LT(split, before - slowest / 1ms + 100);
     EXPECT_TRUE(report(c).ready);
     EXPECT_NEAR(report(c).time_doubt_ms, std::chrono::abs(error) / 1ms, 100);
     // Whoever leads knows that the log has gone by the earlier clocks.
@@ -195,7 +210,9 @@ TEST_P(WrongClocks, TwoOfFourThatAreSecondsOffNeitherStopTheSaleNorAgeAHold) {
     for (const ReplicaId id : {a, b}) node(id).set_clock_error(0s);
     revive({leader, e});
     await_all_ready();
-    EXPECT_GT(ends() + 100, split);
+    const UnixMs mended = ends();
+    EXPECT_GT(mended + 100, split);
+    EXPECT_LT(mended, split + 1000);  // The election that ends the doubt.
   }
 }
 

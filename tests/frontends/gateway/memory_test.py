@@ -24,8 +24,10 @@ MIB = 1 << 20
 LARGEST_BODY = 64 * MIB
 ARRAY = b"[" + b"0," * (LARGEST_BODY // 2 - 2) + b"0]"
 PEERS = int(os.environ.get("TESSERA_PEERS", 800))
+HANDSHAKES = max(PEERS, 4096)
+STALLED_HANDSHAKE_BYTES = 52 << 10  # They take 44 KiB.
 # As in docs/gateway.md.
-CONNECTION_BYTES, TLS_CONNECTION_BYTES, SPLIT_HELLOS_BYTES = 32 << 10, 128 << 10, 64 * MIB
+CONNECTION_BYTES, SPLIT_HELLOS_BYTES = 32 << 10, 64 * MIB
 
 
 def status_bytes(pid: int, name: str) -> int:
@@ -169,24 +171,36 @@ class Memory(ClusterTest):
                 self.assertEqual(caller.get("/healthz").status, 200)
                 self.assert_sells(caller)
 
-    def test_stalled_handshakes(self) -> None:
+    def stall_handshakes(self, what: str, most: int, said: bytes | None = None) -> None:
+        """Each peer says that, or else a hello."""
         tls, context = self.make_certificate()
         hello = ssl.MemoryBIO()
         with suppress(ssl.SSLWantReadError):
             context.wrap_bio(ssl.MemoryBIO(), hello, server_hostname="127.0.0.1").do_handshake()
-        peers = max(PEERS, 4096)
+        said = said or hello.read()
         flags = [*tls, "--request-timeout-ms", 1000 * PATIENCE_S]
-        usual = peers * TLS_CONNECTION_BYTES // 2
-        for what, said, most in [
-                ("after a byte", b"\x16", usual), ("after a hello", hello.read(), usual),
-                ("in the longest hello", b"\x16\3\1\0\4\1\2\0\0", 2 * SPLIT_HELLOS_BYTES)]:
-            with self.subTest(), \
-                    self.measured(f"{peers} stalled {what}", most, *flags) as caller:
-                caller.tls = context
-                for _ in range(peers):
-                    self.peers.enter_context(connect(caller)).sendall(said)
-                self.assertEqual(caller.get("/healthz").status, 200)
-                self.assert_sells(caller)
+        with self.measured(f"{HANDSHAKES} stalled {what}", most, *flags) as caller:
+            caller.tls = context
+            for _ in range(HANDSHAKES):
+                self.peers.enter_context(connect(caller)).sendall(said)
+            self.assertEqual(caller.get("/healthz").status, 200)
+            self.assert_sells(caller)
+
+    def test_stalled_handshakes(self) -> None:
+        usual = HANDSHAKES * STALLED_HANDSHAKE_BYTES
+        self.stall_handshakes("after a byte", usual, b"\x16")
+        self.stall_handshakes("after a hello", usual)
+        self.stall_handshakes("in the longest hello", 2 * SPLIT_HELLOS_BYTES,
+                              b"\x16\3\1\0\4\1\2\0\0")
+
+    # Each has its TLS buffers at once, because a limit on handshakes would keep buyers waiting.
+    @unittest.expectedFailure
+    def test_peers_that_stall_after_a_byte_take_as_little_as_if_they_took_turns(self) -> None:
+        self.stall_handshakes("after a byte", 80 * MIB, b"\x16")
+
+    @unittest.expectedFailure
+    def test_peers_that_stall_after_a_hello_take_as_little_as_if_they_took_turns(self) -> None:
+        self.stall_handshakes("after a hello", 96 * MIB)
 
 
 if __name__ == "__main__":

@@ -153,6 +153,8 @@ TEST_F(LogTest, FollowsAChangedBudget) {
       log->trim(Index{last += entries});
       settle();
       ASSERT_EQ(start(), "");
+      EXPECT_LE(disk_bytes(), budget);
+      EXPECT_GT(disk_bytes(), budget - budget / 16);  // Only that one file is short.
     }
     EXPECT_EQ(disk_bytes(), budget);
   }

@@ -228,8 +228,9 @@ TEST(Clocks, NoLoneReckoningDecides) {
 // They look just like two right machines, beside one that has restarted with a wrong clock.
 TEST(Clocks, TwoMachinesThatWereFrozenAlikeLeaveTheTimeInDoubtBesideOneThatHasRestarted) {
   constexpr UnixMs kFrozen = 10'000'000;
-  const auto doubt_beside = [&](std::optional<UnixMs> reckoned, bool borrowed) {
-    peers::Clocks clocks(3, kFrozen);
+  const auto doubt_beside = [&](std::optional<UnixMs> reckoned, bool borrowed,
+                                bool is_its_view = false) {
+    peers::Clocks clocks(3, is_its_view ? reckoned : kFrozen);
     clocks.add(kFrozen, kFrozen);
     clocks.add(kFrozen, kFrozen);
     clocks.add(kFrozen + 14'000, reckoned, borrowed);
@@ -237,6 +238,7 @@ TEST(Clocks, TwoMachinesThatWereFrozenAlikeLeaveTheTimeInDoubtBesideOneThatHasRe
     return clocks.reading().value().doubt_ms;
   };
   EXPECT_EQ(doubt_beside(std::nullopt, false), 14'000);
+  EXPECT_EQ(doubt_beside(std::nullopt, false, /*is_its_view=*/true), 14'000);
   EXPECT_EQ(doubt_beside(kFrozen, true), 14'000);
   EXPECT_EQ(doubt_beside(kFrozen, false), 0);  // By its own reckoning, its clock has leapt.
 }

@@ -33,6 +33,25 @@ def test_a_vacated_copy_does_not_start_and_keeps_its_data_for_a_vouch():
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
 
 
+def test_a_majority_may_be_copied_before_it_is_vacated():
+    """That is the order of release 0.3.0's manual."""
+    cluster, old = selling(3)
+    sell(cluster)
+    for machine in old:
+        machine.stop(signal.SIGTERM)
+    new = [machine.copy(site=1) for machine in old]
+    for machine, copy in zip(old, new):
+        machine("vacate")
+        copy("vouch", "--yes")
+    start(*new)
+    promise("conflict" in hold(cluster).stdout, "the sale was lost")
+    sell(cluster, 4)
+    stop(*new)
+    for machine in old:
+        promise(machine.start().wait(PATIENCE_S) == 1, "an old host runs")
+        assert "has left this machine" in machine.log()
+
+
 def test_vacate_without_data_finds_the_mark_or_fails():
     cluster = Cluster.up(log_bytes=16 << 20)
     cluster.stop()

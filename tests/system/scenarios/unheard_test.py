@@ -3,7 +3,9 @@
 import shutil
 
 from groups_test import deaf_file
-from older_groups_test import add_a_later_group, init_older, write_off_a_group_that_runs_on
+from older_groups_test import (add_a_later_group, init_older,
+                               move_a_written_off_event_to_a_later_group,
+                               write_off_a_group_that_runs_on)
 from previous_release_test import OLD, main
 from rig import Cluster, addresses, settings, tessera
 from scenario import eventually, known_issue, promise, within
@@ -52,6 +54,13 @@ def test_a_written_off_event_does_not_move_on_to_a_later_group():
 @known_issue
 def test_nor_does_one_sell_that_the_previous_release_still_runs():
     cluster, deaf, event = write_off_a_group_that_runs_on()
+    done = cluster("hold", event, "--buyer", 2, "--best", 1, file=deaf, check=False)
+    promise(done.returncode != 0, "it holds a seat of an event that was archived")
+
+
+@known_issue
+def test_nor_does_its_event_sell_in_a_later_group_if_the_previous_release_moves_it():
+    cluster, deaf, event = move_a_written_off_event_to_a_later_group()
     done = cluster("hold", event, "--buyer", 2, "--best", 1, file=deaf, check=False)
     promise(done.returncode != 0, "it holds a seat of an event that was archived")
 
@@ -110,7 +119,9 @@ def test_status_stops_a_rolling_upgrade_at_the_first_follower_that_cannot_reach_
     cluster.start(1, follower, file=deaf)
     promise(within(30, lambda: "until it has reached group 0" in cluster.log(1, follower)),
             "its log does not say why it waits")
-    done = cluster("status", check=False)
+    # If the lead had just passed to that replica, the others must elect another first.
+    done = eventually(lambda: (done := cluster("status", check=False)).returncode != 3 and done,
+                      "a leader in each group")
     promise(done.returncode == 2 and "until it has reached group 0" in done.stdout, done)
 
 

@@ -44,6 +44,7 @@ class Host(Machine):
         self.unsynced.mkdir()
         self.log_from = 0
         self.vacated = False
+        self.copied_vacated = False  # Its copy has what `vacate` added to the log.
         self.stopped_cleanly = False
 
     def mount_disk(self):

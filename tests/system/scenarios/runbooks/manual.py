@@ -148,7 +148,7 @@ class Operator:
     def insist(self, host, refusal, original, vacated=False):
         """For whole files, which `vouch` must doubt where `vacate` has not run. A kill may have
         torn the last write, and the mark of an earlier stay may have gone its own way."""
-        may_be_torn = not (original.stopped_cleanly or original.vacated)
+        may_be_torn = not (original.stopped_cleanly or original.copied_vacated)
         if refusal and ("no record says" in refusal and may_be_torn
                         or "its mark saw" in refusal and host in self.old_marks):
             return self.vouch(host, vacated, "--accept-loss")

@@ -4,8 +4,8 @@ import time
 
 from runbooks import harm
 from runbooks.manual import side_by_side
-from runbooks.steps import (STOPS, aftershocks, chance, leave_behind, some, some_syncs, stumble,
-                            thin)
+from runbooks.steps import (LEFT_OUT, STOPS, aftershocks, chance, leave_behind, some, some_syncs,
+                            stumble, thin)
 from scenario import promise
 
 
@@ -53,7 +53,7 @@ def destinations(op, rng, olds):
         if chance(rng, 0.7) and earlier:
             news.append(earlier[-1])
             op.spare.remove(news[-1])
-            if not news[-1].vacated:
+            if not news[-1].copied_vacated:
                 op.old_marks.add(news[-1])
         else:
             news.append(op.new_host(old.place, old.network if keep_addresses else None))
@@ -69,7 +69,7 @@ def take_place(op, old, new):
     op.left.append(old)
     if new.vacated:
         op.shaken.add(new)
-    new.vacated = False
+    new.vacated = new.copied_vacated = False
 
 
 def copy(op, rng, old, new, bad=False):
@@ -84,7 +84,7 @@ def vacate(op, rng, host):
         op.run(host, "vacate", syncs=0)
     for _ in range(rng.choice((1, 1, 2))):
         promise(op.run(host, "vacate").returncode == 0, f"vacate fails on {host}")
-    host.vacated = True
+    host.vacated = host.copied_vacated = True
 
 
 def move_minority(op, rng):
@@ -174,10 +174,15 @@ def move_majority(op, rng):
     op.stop(rng.choice((olds, op.group)), rng.choice(STOPS))
     # A majority of old hosts that are not vacated is beyond the fault model.
     forgotten = some(rng, olds, most=op.spare_votes()) if chance(rng, 0.3) else []
+    # The order of release 0.3.0's manual.
+    copies_first = "copy-before-vacate" not in LEFT_OUT and chance(rng, 0.5)
+    doubtful = copy_all(op, rng, olds, news) if copies_first else []
     for old in olds:
         if old not in forgotten:
             vacate(op, rng, old)
-    doubtful = copy_all(op, rng, olds, news)
+            old.copied_vacated = not copies_first
+    if not copies_first:
+        doubtful = copy_all(op, rng, olds, news)
     op.lost.update(doubtful)
     for old, new in zip(olds, news):
         take_place(op, old, new)

@@ -6,7 +6,7 @@ import time
 from runbooks.hosts import files_in
 
 # Faults that hit an open row of docs/known-issues.md. `run_runbooks.py --with NAME` puts one in.
-LEFT_OUT = {"every-state-damaged"}  # Row 28.
+LEFT_OUT = {"every-state-damaged", "copy-before-vacate"}  # Rows 28 and 44.
 STOPS = signal.SIGKILL, signal.SIGTERM
 
 
