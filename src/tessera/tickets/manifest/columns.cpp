@@ -1,12 +1,14 @@
 #include "tessera/tickets/manifest/columns.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 
+#include "tessera/tickets/manifest/aisles.h"
 #include "tessera/tickets/manifest/remarks.h"
 #include "tessera/tickets/manifest/text.h"
 
@@ -56,8 +58,7 @@ constexpr std::string_view kVagueNames = "number num no nr end";
 // With one of these, a "step" is something to climb.
 constexpr std::string_view kOfStairs = "free access accessible accessibility height stair stairs";
 // Like the names for a section, these say in which part of the venue a seat is.
-constexpr std::string_view kPartsOfVenues =
-    "level floor storey deck side wing part subsection bay box table";
+constexpr std::string_view kPartsOfVenues = "level floor storey deck side wing part bay box table";
 
 struct Heading {
   std::optional<Column> column;
@@ -136,6 +137,21 @@ void settle_loose_names(std::vector<Heading>& all) {
   }
 }
 
+// As "No. seats" or "Row capacity". `key` is the heading's words, joined.
+bool names_a_size(const std::string& key) {
+  constexpr auto kSizes =
+      std::to_array<absl::string_view>({"seats", "places", "tickets", "capacity", "total", "qty",
+                                        "quantity", "rowlength", "rowsize"});
+  std::vector<std::pair<absl::string_view, absl::string_view>> known;
+  for (const absl::string_view word :
+       {"seating", "seat", "number", "num", "no", "nr", "of", "count", "row", "per", "in"})
+    known.emplace_back(word, "");
+  for (const absl::string_view word : kSizes) known.emplace_back(word, "");
+  return std::ranges::any_of(
+             kSizes, [&](absl::string_view word) { return absl::StrContains(key, word); }) &&
+         absl::StrReplaceAll(key, known).empty();
+}
+
 // What a heading that is none of our names could still be, as "Seat thru" or "Total seats".
 std::optional<Column> guess_at(std::string_view text) {
   if (text.size() > kMaxHeadingBytes) return std::nullopt;
@@ -149,6 +165,7 @@ std::optional<Column> guess_at(std::string_view text) {
     if (std::ranges::any_of(kKinds, says) || names_a_charge(words)) return std::nullopt;
     return std::ranges::any_of(words, is_minor_unit) ? kMinorPrice : kPrice;
   }
+  if (names_an_aisle(words)) return kRun;
   const std::string rest = absl::StrReplaceAll(key, {{"seatstep", "step"},
                                                      {"seatstart", "start"},
                                                      {"seatside", "side"},
@@ -165,9 +182,9 @@ std::optional<Column> guess_at(std::string_view text) {
     return kLastSeat;
   if (rest == "max" && says("seat")) return says("seats") ? kCount : kLastSeat;
   if (among("of total totalof count qty quantity", rest) && says("seat")) return kCount;
-  if (among("total places tickets", rest)) return kCount;
+  if (among("total places tickets", rest) || names_a_size(key)) return kCount;
   if (among("oddeven evenodd oddoreven side step interval", rest) || says("numbering") ||
-      has_any(words, "odd odds even evens parity increment") ||
+      names_a_way_to_count(words) || has_any(words, "increment") ||
       (has_any(words, "step") && !has_any(words, kOfStairs)))
     return kStep;
   if (names_exceptions(text)) return kSeatRange;
@@ -181,8 +198,17 @@ bool names_a_part(std::string_view heading) {
   std::erase_if(words, [](const std::string& word) {
     return among("name code id no nr number seat seating venue", word);
   });
-  const std::string key = absl::StrJoin(words, "");
-  return among(kPartsOfVenues, key) || find_name(words).column == kSection;
+  if (words.empty() || names_an_aisle(words)) return false;
+  const auto is_part = [](std::string word) {
+    if (word.starts_with("sub")) word.erase(0, 3);
+    return among(kPartsOfVenues, word) || find_name({word}).column == kSection;
+  };
+  const auto is_hand = [](const std::string& word) {
+    return among("left right centre center l r c or leftright", word);
+  };
+  // The last word says what the column has, as in "House side".
+  return is_part(absl::StrJoin(words, "")) || is_part(words.back()) ||
+         std::ranges::all_of(words, is_hand);
 }
 
 // `named` is what the heading would mean on its own.
@@ -226,6 +252,12 @@ std::optional<std::string> doubt_about_vague_seat(std::span<const std::string> h
 }  // namespace
 
 std::optional<Column> column_named(std::string_view cell) { return read_heading(cell).column; }
+
+bool names_a_way_to_count(const std::vector<std::string>& words) {
+  return has_any(words,
+                 "odd odds even evens oddeven evenodd parity consecutive continuous sequential "
+                 "alternating");
+}
 
 bool names_exceptions(std::string_view heading) {
   Words words = words_of(heading);

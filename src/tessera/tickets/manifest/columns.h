@@ -55,6 +55,9 @@ std::optional<Column> column_named(std::string_view cell);
 // Whether the heading is of seats that are left out, as "Except" is.
 bool names_exceptions(std::string_view heading);
 
+// Whether the heading, as "Odd only" or "Consecutive", may have a yes or a no under it.
+bool names_a_way_to_count(const std::vector<std::string>& words);
+
 // Takes any line's cells. `decimals` are those that the import was given.
 Columns read_headings(std::span<const std::string> headings, std::optional<unsigned> decimals);
 

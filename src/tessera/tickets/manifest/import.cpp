@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
@@ -12,6 +13,7 @@
 #include "tessera/compat/manifest/older_runs.h"
 #include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/manifest/adjacency.h"
+#include "tessera/tickets/manifest/aisles.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/currency.h"
 #include "tessera/tickets/manifest/labels.h"
@@ -53,6 +55,7 @@ struct RowDraft {
   std::vector<Stretch> stretches;
   std::optional<std::string> open_run;  // The `run` cell, while single seats may join the last.
   Digest part;                          // Of its last line's, which may be long.
+  Aisles aisles;
   absl::flat_hash_map<std::string, size_t> line_of_seat;     // By seat_key.
   absl::flat_hash_map<std::string, size_t> channel_of_seat;  // Only for those that have one.
 };
@@ -96,6 +99,31 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
     doubt(import, rows.line_of(name),
           fmt::format("the row {} looks like several rows, or a date; give each its own lines",
                       quoted(name)));
+  }
+}
+
+// A file without a column for standing places may give their number as a seat. Tickets that are
+// numbered follow each other.
+void review_standing_row(std::string_view name, const RowDraft& row, Import& import) {
+  if (name.size() > kMaxWordedBytes ||
+      !among("ga standing generaladmission standingroom sro unreserved",
+             absl::StrJoin(words_of(name), "")))
+    return;
+  for (const Stretch& stretch : row.stretches) {
+    if (!stretch.one_by_one) continue;
+    for (const std::string& seat : stretch.row.seats) {
+      const uint64_t number = parse_digits(seat).value_or(0);
+      const auto has = [&](uint64_t other) {
+        return row.line_of_seat.contains(seat_key(fmt::format("{:0{}}", other, seat.size()))) ||
+               row.line_of_seat.contains(std::to_string(other));
+      };
+      if (number < 2 || has(number - 1) || has(number + 1) || has(number - 2) || has(number + 2))
+        continue;
+      doubt(import, row.line_of_seat.at(seat_key(seat)),
+            fmt::format("{} could be a number of standing places; put it in a column \"standing\", "
+                        "or if it is one seat, give it as a first seat with a count of 1",
+                        quoted(seat)));
+    }
   }
 }
 
@@ -200,6 +228,9 @@ class Draft {
     std::vector<std::string_view> names;
     for (auto& [name, line, rows] : sections_.items()) {
       review_labels(rows, import_);
+      for (const auto& row : rows.items()) {
+        if (!present_.contains({name, row.name})) review_standing_row(row.name, row.value, import_);
+      }
       names.emplace_back(name);
     }
     for (const std::string_view name : find_several(names)) {
@@ -389,7 +420,8 @@ class Draft {
       row.stretches.push_back({{row_name, tier}, !is_run, std::string(line[Column::kRun])});
     }
     const Digest part = line.part.empty() ? Digest{} : digest_of(bytes_of(folded(line.part)));
-    if (Stretch& last = row.stretches.back(); std::exchange(row.part, part) != part)
+    const bool after_aisle = row.aisles.come_before(line);
+    if (Stretch& last = row.stretches.back(); std::exchange(row.part, part) != part || after_aisle)
       last.part_starts.push_back(last.row.seats.size());
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
     for (std::string& seat : seats) {

@@ -1,11 +1,13 @@
 #include "tessera/tickets/manifest/rivals.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 
 #include "tessera/tickets/compare/likeness.h"
+#include "tessera/tickets/manifest/aisles.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/remarks.h"
@@ -15,6 +17,8 @@ namespace tessera::manifest {
 namespace {
 
 using enum Column;
+
+constexpr std::string_view kInOnes = "consecutive continuous sequential";
 
 bool alike(std::string_view one, std::string_view other) {
   return one == other ||
@@ -34,24 +38,26 @@ bool is_end(const Line::Rival& rival, const Line& line, const std::string& seat)
 // Under a heading such as "Side" or "Numbering". The run has at least two seats.
 bool step_agrees(const Line::Rival& rival, std::span<const std::string> seats) {
   const uint64_t step = std::abs(distance(seats[0], seats[1]).value_or(0));
+  const std::vector<std::string> heading = words_of(rival.heading);
+  const bool is_side = folded(rival.heading) == "side";
+  const bool is_flag = names_a_way_to_count(heading);
   if (const std::optional<uint64_t> number = parse_digits(rival.cell);
-      number && folded(rival.heading) != "side")
+      number && !is_side && (!is_flag || number > 1))
     return number == step;
+  if (says_no(rival.cell)) return step != 1 || !has_any(heading, kInOnes);
   // "Odd only" and "yes" say what "Numbering" and "odd" do.
-  const auto words =
-      words_of(among("yes y true x", folded(rival.cell)) ? rival.heading : rival.cell);
+  const auto words = says_yes(rival.cell) ? heading : words_of(rival.cell);
   const bool odd = has_any(words, "odd odds o");
-  const bool even =
-      has_any(words, "even evens") || (has_any(words, "e") && folded(rival.heading) != "side");
-  if (odd != even) {
+  const bool even = has_any(words, "even evens") || (has_any(words, "e") && !is_side);
+  // Both words may mean all seats, but more often that the row has one kind or the other.
+  if (odd || even || has_any(words, "oddeven evenodd parity")) {
     const std::optional<uint64_t> first = parse_digits(seats[0]);
-    return step % 2 == 0 && (!first || (*first % 2 == 1) == odd);
+    return step % 2 == 0 && (odd == even || !first || (*first % 2 == 1) == odd);
   }
   if (has_any(words, "alternate alternating")) return step == 2;
-  return odd || folded(rival.heading) == "side" ||
+  return is_side || has_any(words, kInOnes) ||
          has_any(words,
-                 "all both no n false consecutive continuous sequential standard normal left right "
-                 "ltr rtl ascending descending");
+                 "all both no n false standard normal left right ltr rtl ascending descending");
 }
 
 }  // namespace
@@ -84,11 +90,13 @@ bool Rivals::agrees(const Line::Rival& rival, const Line& line, const Places& pl
       [[fallthrough]];
     case kCount:
       // It may be an amount of money, unless it is too small for the run.
-      if (folded(rival.heading) == "total")
+      if (among("total rowtotal", absl::StrJoin(words_of(rival.heading), "")))
         return rival.cell == "0" || parse_digits(rival.cell).value_or(UINT64_MAX) >= seats.size();
       return parse_digits(rival.cell) == places.count() || (seats.empty() && rival.cell == "0");
     case kStep:
       return seats.size() < 2 || step_agrees(rival, seats);
+    case kRun:
+      return is_beside(rival, seats);
     case kStanding:
       return parse_digits(rival.cell) == places.standing;
     case kPrice:
@@ -107,6 +115,8 @@ void Rivals::check(const Line& line, const Places& places, bool is_priced_alread
   const RowName row(line[kSection], line[kRow]);
   if (!row.second.empty()) places_[row] += places.seats.size();
   places_[{row.first, ""}] += places.seats.size();
+  with_standing_[row.first] += places.count();
+  total_ += places.count();
   for (const Line::Rival& rival : line.rivals) {
     if (is_priced_already && is_price(rival.column)) continue;
     if (is_nothing(rival.cell) || agrees(rival, line, places)) continue;
@@ -138,7 +148,8 @@ void Rivals::watch_for_counter(const Line& line) {
 
 void Rivals::finish() {
   for (auto& [line, row, places, message] : claims_) {
-    if (places != places_[row] && places != places_[{row.first, ""}])
+    if (places != places_[row] && places != places_[{row.first, ""}] &&
+        places != with_standing_[row.first] && places != total_)
       doubt(import_, line, std::move(message));
   }
   // Rows nearly always share some numbers, and lines never do.

@@ -19,7 +19,7 @@ class Rivals {
 
  private:
   using RowName = std::pair<std::string, std::string>;  // With its section's.
-  // A number that is not its own line's, and so must be that of its row or its section.
+  // A number that is not its own line's, and so must be that of its row, its section or the file.
   struct Claim {
     size_t line = 0;
     RowName row;
@@ -35,6 +35,8 @@ class Rivals {
   Import& import_;
   std::vector<Claim> claims_;
   absl::flat_hash_map<RowName, uint64_t> places_;  // A section's own are under an empty row.
+  absl::flat_hash_map<std::string, uint64_t> with_standing_;  // By section.
+  uint64_t total_ = 0;
 
   // What a vague heading's seats have been so far.
   struct Counted {

@@ -1,0 +1,76 @@
+// Other words for what a column says of the seats.
+#include "loading.h"
+
+namespace tessera::manifest {
+namespace {
+
+std::string run_with(const std::string& columns) { return "Section,Row,From,To," + columns; }
+
+// Seats from 1 on, with these cells.
+std::string singles(const std::string& heading, const Labels& cells) {
+  std::string text = "Section,Row,Seat," + heading;
+  for (size_t at = 0; at < cells.size(); ++at)
+    text += "\nS,A," + std::to_string(at + 1) + ',' + cells[at];
+  return text;
+}
+
+TEST(Wordings, AFlagForOddAndEvenIsHeldAgainstTheRun) {
+  for (const auto& [heading, cell] : Cases{{"Odd/Even", "Y"},
+                                           {"OddEven", "TRUE"},
+                                           {"Odd/Even", "1"},
+                                           {"Odd only", "1"},
+                                           {"Numbering", "Odd/Even"},
+                                           {"Alternating", "yes"},
+                                           {"Consecutive numbering", "No"},
+                                           {"Consecutive", "0"}}) {
+    EXPECT_SAYS(run_with(heading + "\nS,A,1,7," += cell), "does not agree");
+    EXPECT_EQ(runs_of(run_with("Step," + heading + "\nS,A,1,7,2," += cell)), "1 3 5 7");
+  }
+  for (const auto& [heading, cell] : Cases{{"Odd/Even", "N"},
+                                           {"Odd/Even", "0"},
+                                           {"Odd/Even", "Both"},
+                                           {"Numbering", "1"},
+                                           {"Side", "1"},
+                                           {"Consecutive", "1"}}) {
+    EXPECT_EQ(runs_of(run_with(heading + "\nS,A,1,3," += cell)), "1 2 3");
+  }
+}
+
+TEST(Wordings, ANumberOfSeatsIsHeldAgainstTheRun) {
+  for (const std::string heading :
+       {"No. Seats", "NrSeats", "Seats/Row", "Row total", "Seating capacity", "Total capacity",
+        "Number of places", "No. of tickets", "Total Qty", "Row length"}) {
+    EXPECT_SAYS(run_with(heading + "\nS,A,1,7,4"), "does not agree");
+    EXPECT_EQ(runs_of(run_with(heading + "\nS,A,1,3,3")), "1 2 3");
+  }
+  EXPECT_EQ(problems(run_with("Standing,Total capacity\nS,A,1,7,,57\nFloor,,,,50,57")), "");
+  EXPECT_EQ(problems(run_with("Row total,Ticket no,Max tickets\nS,A,1,7,70.00,123,4")), "");
+}
+
+TEST(Wordings, APartOfTheVenueMayHaveALongerName) {
+  for (const char* heading : {"Left/Right", "L/R", "House side", "Sub-block", "Subsection"})
+    EXPECT_EQ(runs_of(singles(heading, {"L", "L", "R", "R"})), "1 2|3 4") << heading;
+  EXPECT_EQ(runs_of(singles("Box office code", {"a", "b"})), "1 2");
+}
+
+TEST(Wordings, AStatedAislePartsSeats) {
+  EXPECT_EQ(runs_of(singles("Aisle after", {"no", "yes", "", "N"})), "1 2|3 4");
+  EXPECT_EQ(runs_of(singles("AisleBefore", {"1", "0", "1", "0"})), "1 2|3 4");
+  EXPECT_EQ(runs_of(singles("Aisle seat", {"Y", "N", "Y", "Y", "N", "Y"})), "1 2 3|4 5 6");
+  EXPECT_EQ(runs_of(singles("Aisle seat", {"1", "0", "1", "1", "0", "1"})), "1 2 3|4 5 6");
+  EXPECT_EQ(runs_of(singles("Aisle", {"L", "", "R", "L", "R"})), "1 2 3|4|5");
+  EXPECT_EQ(runs_of(singles("Gangway", {"1", "1", "2", "2"})), "1 2|3 4");
+  EXPECT_EQ(runs_of(run_with("Aisle after seat\nS,A,1,2,2\nS,A,3,4,")), "1 2|3 4");
+  EXPECT_SAYS(run_with("Aisle after seat\nS,A,1,4,2"), "does not agree");
+  EXPECT_SAYS(run_with("Aisle after seat\nS,A,1,4,1"), "does not agree");
+}
+
+TEST(Wordings, ANumberOfStandingPlacesIsNoSeat) {
+  const std::string header = "Section,Row,Seat\nStalls,A,1\n";
+  for (const char* lines : {"Floor,GA,500", "Floor,Standing,500", "Floor,G.A.,500\nFloor,G.A.,40"})
+    EXPECT_SAYS(header + lines, "a number of standing places");
+  EXPECT_EQ(runs_of(header + "Floor,GA,009\nFloor,GA,010"), "1|009 010");
+}
+
+}  // namespace
+}  // namespace tessera::manifest
