@@ -127,17 +127,53 @@ def test_it_never_disowns_an_import_of_this_release():
         retry_through_it(call)
 
 
-@known_issue
 def test_a_refused_import_stays_refused_when_it_gives_the_same_file_the_name():
+    cluster, new, old = before_the_switch()
+    cluster("upgrade", "finish")
+    for name, refuser in (("gala", new), ("play", old)):
+        create = ("POST", f"/v1/imports?name={name}", HEADER + row("A"))
+        cluster("event", "create", name, "--grid", "1x1x5")
+        refused = refuser(*create, "first")
+        assert refused[1]["code"] == "name_taken", refused
+        cluster("event", "archive", name, "--yes", "--force")
+        promise(new(*create, "first") == refused, "the name came free, and the answer changed")
+        assert old(*create, "second")[0] == 201
+        promise(new(*create, "first") == refused, "it was done at its retry")
+
+
+def test_its_own_refusal_stands_when_this_release_gets_only_the_last_retry():
     cluster, new, old = before_the_switch()
     cluster("upgrade", "finish")
     create = ("POST", "/v1/imports?name=gala", HEADER + row("A"))
     cluster("event", "create", "gala", "--grid", "1x1x5")
-    refused = new(*create, "first")
+    refused = old(*create, "first")
     assert refused[1]["code"] == "name_taken", refused
     cluster("event", "archive", "gala", "--yes", "--force")
     assert old(*create, "second")[0] == 201
     promise(new(*create, "first") == refused, "it was done at its retry")
+
+
+def test_the_first_answer_stands_where_the_name_has_a_reading_of_the_release_before():
+    cluster, new, _ = before_the_switch()
+    sides = (1, 3, 2, 4)
+    # What 0.2.0 made of these seats.
+    Path("one-run.csv").write_text("run," + HEADER + "".join(f"a,{row('A', [n])}" for n in sides))
+    for name in ("before", "after"):
+        create = ("POST", f"/v1/imports?name={name}", HEADER + row("A", sides))
+        cluster("event", "create", name, "--grid", "1x1x5")
+        refused = new(*create, f"first-{name}")
+        assert refused[1]["code"] == "name_taken", refused
+        cluster("event", "archive", name, "--yes", "--force")
+        cluster("event", "create", name, "--csv", "one-run.csv", program=OLD)
+        cluster("upgrade", "finish")
+        promise(new(*create, f"first-{name}") == refused, "it was done at its retry")
+        done = new(*create, f"second-{name}")
+        assert done[0] == 201, done
+        promise(new(*create, f"second-{name}") == done, "the repeat has another answer")
+        event = done[1]["event"]
+        cluster("event", "archive", event, "--yes", "--force")
+        again = new(*create, f"second-{name}")[1]
+        promise((again["code"], again["outcome"]) == ("event_archived", "unknown"), again)
 
 
 @known_issue

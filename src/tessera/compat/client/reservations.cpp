@@ -28,6 +28,8 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
   }
 
  private:
+  using SecondTry = std::pair<api::ReserveEvent, api::CreateEvent>;
+
   Callback calling(void (OlderReservations::*next)(Reply&&)) {
     return std::bind_front(next, shared_from_this());
   }
@@ -58,28 +60,58 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
     }
   }
 
+  // What a second reservation may state, by this release or an earlier one.
+  void list_second_tries() {
+    const api::ReserveEvent refused = event_->reserve;
+    while (take_older_reading()) {
+      // The group has compared this reading's digest itself. So under the refused digest it now
+      // matches only an entry of format 1, which has none.
+      if (event_->reserve.digest == refused.origin.previous_reading)
+        second_tries_.emplace_back(event_->reserve, event_->create).first.digest = refused.digest;
+      second_tries_.emplace_back(event_->reserve, event_->create);
+    }
+    if (!event_->without_decimals) return;
+    drop_decimals();
+    second_tries_.emplace_back(event_->reserve, event_->create);
+  }
+
   // A second reservation would take a name that has come free, so it follows a look at the bearer.
+  // The name may change hands before a retry. So what the look finds is stored under the second ID,
+  // even if it is no repeat.
   void on_bearer(Reply&& reply) {
     if (!reply.result)
       return finish(Operation(Operation::Tries::kKeyed).after_look_up(std::move(reply)));
     const auto* entry = reply.get<api::EventEntry>();
-    const auto differs = [&] {
-      return entry != nullptr && entry->manifest != event_->reserve.manifest;
-    };
     // An event of the very manifest that was refused has got the name since, or has another origin.
-    if (!differs()) return finish(std::move(name_taken_));
-    while (differs() && !event_->older_readings.empty()) take_older_reading();
-    if (differs()) drop_decimals();
-    if (entry == nullptr || entry->retired || entry->manifest != event_->reserve.manifest)
-      return finish(std::move(name_taken_));
-    steps::reserve(client_, *event_, id_in_catalogue(api::kCatalogue, id_),
+    const bool may_be_older =
+        entry != nullptr && !entry->retired && entry->manifest != event_->reserve.manifest;
+    list_second_tries();
+    for (const auto& [reserve, create] : second_tries_) {
+      if (may_be_older && reserve.manifest == entry->manifest) return try_second({reserve, create});
+    }
+    // With no group to choose from it is invalid, so it only uses the ID up.
+    client_.submit({.command = api::ReserveEvent{.name = event_->reserve.name, .group_count = 0},
+                    .id = second_id(),
+                    .timeout = event_->timeout},
                    calling(&OlderReservations::on_second_answer));
   }
 
-  // If that is refused too, the first refusal is the answer.
-  void on_second_answer(Reply&& reply) {
-    finish(std::move(reply.is(api::Status::kNameTaken) ? name_taken_ : reply));
+  void try_second(SecondTry next) {
+    std::tie(event_->reserve, event_->create) = std::move(next);
+    steps::reserve(client_, *event_, second_id(), calling(&OlderReservations::on_second_answer));
   }
+
+  void on_second_answer(Reply&& reply) {
+    // An earlier try has settled it. The ID is used, so none of these takes effect.
+    if (reply.is(api::Status::kIdReused) && replayed_ < second_tries_.size())
+      return try_second(second_tries_[replayed_++]);
+    if (!reply.result) reply.outcome = Outcome::kUnknown;
+    const bool stays_refused = reply.is(api::Status::kNameTaken) ||
+                               reply.is(api::Status::kInvalid) || reply.is(api::Status::kIdReused);
+    finish(std::move(stays_refused ? name_taken_ : reply));
+  }
+
+  [[nodiscard]] RequestId second_id() const { return id_in_catalogue(api::kCatalogue, id_); }
 
   void finish(Reply&& reply) {
     reply.id = id_;
@@ -91,6 +123,8 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
   Callback done_;
   RequestId id_;
   Reply name_taken_;
+  std::vector<SecondTry> second_tries_;
+  size_t replayed_ = 0;
 };
 
 }  // namespace
