@@ -1,11 +1,12 @@
 """A creation or an archiving that is cut short can be finished or undone."""
 
 import hashlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import scenario
 from groups_test import copy_folder
-from rig import Cluster, addresses, drop, ip_of
+from rig import Cluster, Web, addresses, drop, ip_of
 from scenario import eventually, promise
 
 IMPORT = "/v1/imports?name="
@@ -67,6 +68,21 @@ def test_a_creation_finishes_the_archiving_of_the_last_event_of_its_name():
         status, answer = web("POST", IMPORT + "gala&group=1", venue(seats), key)
         promise(status == 201 and answer["event"] != event, answer)
         event = answer["event"]
+
+
+def test_a_repeat_without_a_key_is_unknown_while_a_group_is_down():
+    cluster = Cluster.up(groups=2, replicas=1)
+    web = cluster.gateway()
+    words = ("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    cluster(*words)
+    for group in (1, 0):
+        cluster.stop((group, 0))
+        done = cluster(*words, "--timeout", "1s", check=False)
+        promise(done.returncode == 3, done)
+    with ThreadPoolExecutor() as pool:
+        calls = (("/v1/events/gala/archive", {"force": True}), (IMPORT + "gala", venue(5)))
+        for _, answer in pool.map(lambda call: Web(web.port, web.token)("POST", *call), calls):
+            promise(answer["outcome"] == "unknown", answer)
 
 
 def test_a_gateway_with_an_older_file_repeats_a_creation():

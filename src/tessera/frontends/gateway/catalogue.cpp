@@ -143,7 +143,13 @@ Prepared prepare(const Call& call, Draft draft) {
   return BadFile{std::move(draft), std::move(packed)};
 }
 
+// A creation or an archiving is repeated without a key, so any call may be a retry.
+void take_for_retry(Call& call) {
+  call.operation = client::Operation(client::Operation::Tries::kKeyed);
+}
+
 void create(const SharedCall& call, client::PackedEvent event) {
+  take_for_retry(*call);
   if (!may_wait_for(api::kCatalogue, *call)) return;
   call->services.operators->create_event(std::move(event), [call](client::Reply&& reply) {
     if (reply.outcome == client::Outcome::kDone) call->group = reply.group;
@@ -329,11 +335,11 @@ void serve_archive(const SharedCall& call) {
     body.finish();
   };
   attempt(call, true, read, [call, archive] {
+    take_for_retry(*call);
     call->services.events.find_id(
         call->reference, false,
         [call, archive](std::optional<Named> named, const client::Reply& why) {
           if (!named) return answer_look_up(call, why);
-          // It is repeated without a key, so any call may be a retry.
           if (named->reused) return refuse_name(call, named->event);
           if (!may_wait_for(named->event, *call)) return;
           call->services.operators->archive_event(named->event, *archive,

@@ -1,0 +1,12 @@
+# The repeat of an unknown creation or archiving was called "not done"
+
+An outside tester (a model) found it. Its scripts were `clients-4-repeat-of-an-unknown-creation-is-not-done` and `clients-5-repeat-of-an-unknown-archiving-is-not-done`.
+
+**How it showed.** A creation ended as unknown. Its repeat, while the group was still down, said "not done", and the event then sold. The gateway said the same of an archiving that had deleted its event.
+
+**Cause.** A call without a key counts as its request's only try, so a failed look-up proved that nothing had been done. But the manual tells callers to repeat these two without a key.
+
+**Fix.** The library calls each creation and archiving that gets no answer unknown, and the gateway treats both as keyed once it has read them.
+Doing so only where the catalogue shows an earlier try was rejected, since the catalogue may be what is silent. The cost is that a true first try is unknown too when group 0 is down.
+
+**Test.** `scenarios.creations.a_repeat_without_a_key_is_unknown_while_a_group_is_down`.
