@@ -1,12 +1,32 @@
-# Two old hosts that run 0.3.0 still sell a seat twice (open)
+# Two old hosts that run 0.3.0 sold a seat twice
 
 An outside tester (a model) found it, with the script `hosts-6`.
 
-**How it shows.** In format 4, C and D move without `vacate`, and their copies sell a seat with E. The old hosts start with 0.3.0, and sell it again with A and B.
+**How it showed.** In format 4, C and D moved without `vacate`, and their copies sold a seat with E. The old hosts started with 0.3.0, and sold it again with A and B.
 
-**Cause.** 0.3.0 knows no [lines of stays](../lines-of-stays.md). It outbids its successor's stay by one, which puts it in the successor's line, so A and B count it.
+**Cause.** 0.3.0 knows no [lines of stays](../lines-of-stays.md). It outbids its successor's stay by one, which puts it in the successor's line, so A and B counted it.
+A moved replica that goes back to 0.3.0 and reboots tells just such a stay, and that must work until the switch.
 
-**Why it is open.** A and B could refuse a peer of 0.3.0 whose line is above zero. But a moved replica that goes back to 0.3.0 and reboots tells them just such a stay, and going back must work until the switch.
-We tried no fix. `vacate` prevents it, since 0.3.0 refuses a vacated mark. docs/guarantees.md states the limit.
+**Fix.** The two need something that differs, that 0.3.0 stores and shows, and that it cannot have learnt from a peer. So the files that begin a line keep its *deed*, an extra entry among their stays.
+This release neither tells nor learns a deed. 0.3.0 tells its whole list, so a replica that went back shows the deed, and an old copy has none.
+A replica drops the questions, answers and testimony of a peer of 0.3.0 that lacks it, and logs why. From format 4 on, 0.3.0 neither votes nor acknowledges without answers: three, once it has heard of the line, and otherwise two.
+An old copy that has outbid under 0.3.0 and is then upgraded finds its own line without a deed, and stays behind.
 
-**Test.** `scenarios.previous_hosts.two_old_hosts_of_the_previous_release_stay_behind` is expected to fail.
+| Rejected | Why |
+|---|---|
+| Act from the switch on | There is nothing to do then, since a group of format 5 ignores 0.3.0 |
+| Refuse every peer of 0.3.0 whose line is above zero | A moved replica could not go back |
+| Tell the old copy nothing of the line | It learns it from any peer of 0.3.0, such as an old copy that was left later |
+| A new incarnation for each move | It takes a leader, and the copy could not vote until all had that entry |
+
+**Cost.** About 25 bytes in a moved replica's vote record, and one in each question and answer about stays. A peer of 0.3.0 drops that byte if it passes a message on, so a moved replica must reach its peers of this release by another way.
+An old copy of 0.3.0 does not rejoin until it is upgraded or emptied.
+
+**What is left** needs more of 0.3.0 than the old hosts' program, and ends with the switch.
+
+- If two of the other replicas run 0.3.0 too, they and the second old copy give the three answers. No message of this release is needed, so no rule of it can help.
+- A successor that goes back to 0.3.0 tells its deed. A peer of 0.3.0 keeps it, and can pass it to the old copy, which then holds the same list as the successor.
+- In format 3, 0.3.0 reads no stays, so it can show no deed. Let a successor go back before A and B have seen it acknowledge anything new. It then sends them what its old copy would, so to refuse the one is to refuse the other.
+
+**Tests.** In `scenarios.previous_hosts`: `two_old_hosts_of_the_previous_release_stay_behind` and `moved_replicas_go_back_to_the_previous_release_and_reboot`. `old_hosts_of_the_previous_release_stay_behind_in_format_3` is expected to fail.
+`Stays.OfThePreviousReleaseCountOnlyWithTheDeedOfTheirLine` has the rule.

@@ -69,6 +69,51 @@ TEST_F(Stays, OfAStrayAreNotRecorded) {
   EXPECT_TRUE(take_sent<wire::StayAnswer>().at(0).second.stray);
 }
 
+TEST_F(Stays, OfThePreviousReleaseCountOnlyWithTheDeedOfTheirLine) {
+  consensus::Stays stays(parts, Proof::kNewest);
+  const wire::Stay moved{1, Incarnation::kFounder, uint64_t{2} << wire::Stay::kLineShift, 5};
+  const wire::Stay earlier{1, Incarnation::kFounder, uint64_t{1} << wire::Stay::kLineShift, 4};
+  const wire::Stay outbid{1, Incarnation::kFounder, moved.number + 1, 6};
+  const auto is_answered = [&](std::vector<wire::Stay> told, bool knows_lines = false) {
+    EXPECT_FALSE(stays.on_ask(header(1, 0),
+                              {1, Incarnation::kFounder, {}, std::move(told), 0, knows_lines}));
+    return !take_sent<wire::StayAnswer>().empty();
+  };
+  EXPECT_TRUE(is_answered({}));
+  EXPECT_TRUE(is_answered({moved}, true));
+  EXPECT_FALSE(is_answered({}));
+  EXPECT_FALSE(is_answered({earlier, earlier.deed()}));
+  EXPECT_FALSE(is_answered({outbid, earlier.deed()}));
+  EXPECT_EQ(log.stays(), std::vector{moved});
+
+  wire::StayAnswer answer = answer_of(1);
+  answer.stays = {outbid};
+  EXPECT_FALSE(stays.on_answer(1, answer));
+  EXPECT_EQ(stays.heard(), 0);
+  EXPECT_TRUE(stays.is_left_behind(stays.stay_of_older(header(1, 0))));
+  answer.stays.push_back(moved.deed());
+  EXPECT_FALSE(stays.on_answer(1, answer));
+  EXPECT_EQ(stays.heard(), only(1));
+  EXPECT_FALSE(stays.is_left_behind(stays.stay_of_older(header(1, 0))));
+  EXPECT_TRUE(is_answered(answer.stays));
+  EXPECT_EQ(log.stays(), std::vector{outbid});
+}
+
+TEST_F(Stays, AMoveBeginsALineOnlyWhileAllAnswerAndTellsNoDeed) {
+  consensus::Stays stays(parts, Proof::kMoved);
+  EXPECT_FALSE(stays.on_answer(1, answer_of(1)));
+  context.now += 1s;
+  for (const ReplicaId id : {2, 3, 4}) EXPECT_FALSE(stays.on_answer(id, answer_of(id)));
+  EXPECT_TRUE(log.stays().empty());
+  EXPECT_FALSE(stays.on_answer(1, answer_of(1)));
+  log.on_synced(writes);
+  const wire::Stay own = stays.own_to_tell();
+  EXPECT_EQ(own.line(), 1);
+  EXPECT_TRUE(has_deed(log.stays(), own));
+  stays.poll();
+  EXPECT_EQ(take_sent<wire::StayAsk>().at(0).second.stays, std::vector{own});
+}
+
 TEST_F(Stays, AreAllKeptByALearnerWhoseMembersAreOld) {
   context.incarnation = Incarnation{9};
   consensus::Stays stays(parts, Proof::kNewest);
@@ -139,7 +184,7 @@ TEST_F(Stays, AreAskedAboutBeforeALogFromBeforeTheSwitchVotesForOneFromAfter) {
 TEST_F(Stays, OfVotersOutlastAnyNumberOfOthersAndFitTheSmallestDatagram) {
   consensus::Stays stays(parts, Proof::kNewest);
   const wire::Stay voters{2, Incarnation::kFounder, 1, 1};
-  wire::StayAsk ask{.asker = 1, .stays = {voters}};
+  wire::StayAsk ask{.asker = 1, .stays = {voters}, .knows_lines = true};
   for (uint64_t n = 1; n < 100; ++n) ask.stays.push_back({1, Incarnation{~n}, ~n, ~n});
   EXPECT_FALSE(stays.on_ask(header(1, 0), ask));
   const wire::StayAnswer answer = take_sent<wire::StayAnswer>().at(0).second;

@@ -5,7 +5,9 @@ from machines import bring_up, hold, sell, selling, start, stop
 from previous_release_test import OLD
 from put_off_test import closing_soon, promise_few_entries_for_one_hold, raise_a_doubt
 from rig import PROGRAM
-from scenario import PATIENCE_S, known_issue, promise, within
+from scenario import PATIENCE_S, eventually, known_issue, promise, within
+
+LEFT_BEHIND = "its files were left behind"
 
 
 def run(program, *machines):
@@ -13,24 +15,78 @@ def run(program, *machines):
         machine.program = program
 
 
-@known_issue
-def test_two_old_hosts_of_the_previous_release_stay_behind():
-    cluster, (a, b, c, d, e) = selling(flags=("--log-format", 4))
-    stop(a, b, c, d, e)
-    copies = [machine.copy(site=1) for machine in (c, d)]
+def move(*machines):
+    """Without `vacate`."""
+    copies = [machine.copy(site=1) for machine in machines]
     for copy in copies:
         copy("vouch", "--yes")
+    return copies
+
+
+def promise_that_they_stay_behind(cluster, old, unaware):
+    def refusals():
+        return [peer.log().count(f"replica {one.place} runs an earlier release on files")
+                for one in old for peer in unaware]
+    before = refusals()
+    start(*unaware, *old)
+    eventually(lambda: any(machine.is_ready() for machine in old) or all(
+        now > then for now, then in zip(refusals(), before)), "the refusals")
+    promise(hold(cluster, timeout="3s").returncode != 0, "the seat was held again")
+    stop(*unaware, *old)
+
+
+def move_two_and_sell(log_format):
+    """All are then stopped. A and B lack the sale, and the old C and D have 0.3.0."""
+    cluster, (a, b, c, d, e) = selling(flags=("--log-format", log_format))
+    stop(a, b, c, d, e)
+    copies = move(c, d)
     bring_up(a, b, *copies, e)
     stop(a, b)
     sell(cluster)
     stop(*copies, e)
     run(OLD, c, d)
+    return cluster, (a, b, c, d, e)
+
+
+def test_two_old_hosts_of_the_previous_release_stay_behind():
+    cluster, (a, b, c, d, e) = move_two_and_sell(4)
+    promise_that_they_stay_behind(cluster, (c, d), (a, b))
+    for machine in c, d:
+        machine.reboot()
+    promise_that_they_stay_behind(cluster, (c, d), (a, b))
+
+    # They have outbid their successors by now, which an upgrade must not make good.
+    run(PROGRAM, c, d)
+    start(a, b, c, d)
+    eventually(lambda: c.is_ready() or all(LEFT_BEHIND in old.log() for old in (c, d)), "the wait")
+    promise(hold(cluster, timeout="1s").returncode != 0, "the seat was held again")
+    bring_up(e)
+    promise("conflict" in hold(cluster).stdout, "the sale was lost")
+
+
+def test_moved_replicas_go_back_to_the_previous_release_and_reboot():
+    cluster, (a, b, c, d, e) = selling(flags=("--log-format", 4))
+    stop(a, b, c, d, e)
+    copies = move(c, d)
+    bring_up(a, b, *copies, e)
+    sell(cluster)
+    for seat, program in (4, OLD), (5, PROGRAM):
+        run(program, *copies)
+        for machine in a, b, *copies, e:
+            machine.reboot()
+        bring_up(a, b, *copies)  # Each needs all the others as witnesses.
+        sell(cluster, seat)
+    assert not any("new incarnation" in copy.log() for copy in copies)
+
+
+@known_issue
+def test_old_hosts_of_the_previous_release_stay_behind_in_format_3():
+    cluster, (a, b, c, d, _) = move_two_and_sell(3)
     start(a, b, c, d)
     promise(hold(cluster, timeout="20s").returncode != 0, "the seat was held again")
 
 
-@known_issue
-def test_going_back_and_forth_in_format_3_keeps_the_proof():
+def go_back_and_forth_in_format_3(meanwhile):
     cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
     c.reboot()
     bring_up(c)
@@ -40,11 +96,33 @@ def test_going_back_and_forth_in_format_3_keeps_the_proof():
     stop(a, b, d)
     bring_up(a, b, d)  # An election makes it write its vote record.
     sell(cluster)
+    meanwhile(cluster, c)
+    eventually(lambda: len({machine.metric("applied_index") for machine in (a, b, c, d, e)}) == 1)
     stop(a, b, c, d, e)
     run(PROGRAM, c)
     start(a, b, c)
     within(PATIENCE_S, lambda: "its proof is stale" in c.log() or c.is_ready())
     promise(c.is_ready(), "three replicas with their proofs do not sell")
+
+
+def test_going_back_and_forth_in_format_3_keeps_the_proof():
+    go_back_and_forth_in_format_3(lambda *_: None)
+
+
+def fill_the_log(cluster, machine):
+    def first_segment():
+        return (machine.data / "segments/0000.seg").read_bytes()[:8]
+
+    def is_reused():
+        web("POST", f"/v1/events/gala/holds/hold_{0:016}/purchase", {"payload": "x" * 16_000})
+        return first_segment() != before
+    web, before = cluster.gateway(), first_segment()
+    eventually(lambda: any(is_reused() for _ in range(100)), "a trim", 5 * PATIENCE_S)
+
+
+@known_issue
+def test_it_keeps_the_proof_after_the_previous_release_has_trimmed_its_log():
+    go_back_and_forth_in_format_3(fill_the_log)
 
 
 @known_issue

@@ -12,6 +12,8 @@ constexpr int kNewTermPatience = 4;
 constexpr int kCopyPatience = 2;
 // A wait of fewer is part of any start, and not worth a word.
 constexpr int kQuietWait = 2;
+// A peer that stalls for less than this still keeps an overruling vouch from dropping its entries.
+constexpr Duration kBetterLogPatience = 5s;
 
 // The original of moved files may sell until every place has recorded their line.
 bool may_hear_witnesses(const Stays& stays) {
@@ -34,6 +36,7 @@ Probation::Probation(Parts& parts, const Stays& stays, Proof proof)
 void Probation::on_testimony(const wire::PeerHeader& from, wire::Testimony testimony) {
   const peers::Context& context = parts_.context;
   if (!witnesses_ || testimony.asked_by != context.run) return;
+  if (testimony.stay.id == kNoReplica) testimony.stay = stays_.stay_of_older(from);
   if (!may_hear_witnesses(stays_) || stays_.is_left_behind(testimony.stay)) return;
   if (waiting()) hindered_ = context.now;
   if (abstains()) led_ = context.now;
@@ -77,6 +80,18 @@ void Probation::poll() {
 bool Probation::may_acknowledge() const {
   if (!stays_.confirmed()) return false;
   return !witnesses_ || (verdict() != nullptr && parts_.context.term >= verdict()->spent);
+}
+
+// Files that were left behind are no witnesses of what their successors committed, even for each
+// other. A shorter log than a peer's would overwrite that, and split the history.
+bool Probation::allows(Reach end) const {
+  for (ReplicaId id = 0; stays_.overrules() && id < parts_.context.size(); ++id) {
+    const wire::Status& status = parts_.roster[id].status;
+    const bool electable =
+        parts_.roster.heard_within(id, kBetterLogPatience) && parts_.roster.would_vote(id);
+    if (electable && end < Reach(status.last_term, status.last)) return false;
+  }
+  return stays_.confirmed() && reaches_floor(end);
 }
 
 bool Probation::term_spent() const {

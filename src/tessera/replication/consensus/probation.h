@@ -37,7 +37,7 @@ class Probation {
     return !abstains() && (stays_.confirmed() || !(unproven() || stays_.moved()));
   }
   // Whether it may help to elect a log that ends there.
-  [[nodiscard]] bool allows(Reach end) const { return stays_.confirmed() && reaches_floor(end); }
+  [[nodiscard]] bool allows(Reach end) const;
   // Whether it may have voted in this term already.
   [[nodiscard]] bool term_spent() const;
   // Whether it must begin a new term to take part, so that its earlier word can count no more.

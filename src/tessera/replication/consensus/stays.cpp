@@ -1,9 +1,14 @@
 #include "tessera/replication/consensus/stays.h"
 
+#include <functional>
+
 #include "tessera/base/hooks.h"
 
 namespace tessera::consensus {
 namespace {
+
+// In heartbeats. A replica that waits asks at each one.
+constexpr int kAnswerLasts = 3;
 
 auto find_stay(auto& stays, ReplicaId id, Incarnation incarnation) {
   return std::ranges::find_if(stays, [=](const wire::Stay& stay) {
@@ -31,7 +36,15 @@ Stays::Stays(Parts& parts, Proof proof)
                TESSERA_PLANTED("stale_proof_counts")),
       vouched_(proof == Proof::kVouched || proof == Proof::kMoved),
       moved_(proof == Proof::kMoved || proof == Proof::kMovedWithoutVouch),
-      must_begin_(asks_first() ? trusted_ : proof != Proof::kNewest) {}
+      must_begin_(asks_first() ? trusted_ : proof != Proof::kNewest) {
+  const wire::Stay stay = own();
+  std::vector<wire::Stay> stays = parts.log.stays();
+  succeeded_ = !has_deed(stays, stay);
+  if (!succeeded_ || stay.is_hearsay()) return;
+  // Under 0.3.0 these files have outbid their successor.
+  std::ranges::replace(stays, stay, wire::Stay{stay.id, stay.incarnation, stay.deed().number});
+  parts.log.save_stays(std::move(stays));
+}
 
 // Only this release says its readiness.
 ReplicaSet Stays::keepers() const {
@@ -60,6 +73,29 @@ bool Stays::is_left_behind(const wire::Stay& stay) const {
          stay.line() < latest_stay(parts_.log.stays(), stay.id, stay.incarnation).line();
 }
 
+bool Stays::lacks_deed(ReplicaId id, Incarnation incarnation,
+                       const std::vector<wire::Stay>& told) const {
+  return !has_deed(told, std::max(latest_stay(told, id, incarnation),
+                                  latest_stay(parts_.log.stays(), id, incarnation)));
+}
+
+void Stays::note_older_copy(const peers::Sender& from) {
+  if (contains(older_copies_, from.from)) return;
+  older_copies_ |= only(from.from);
+  parts_.context.observer.note(
+      "replica " + std::to_string(from.from) +
+      " runs an earlier release on files that a move left behind, so it gets no vote. Stop it, or "
+      "upgrade it and it will rejoin");
+}
+
+wire::Stay Stays::stay_of_older(const wire::PeerHeader& witness) const {
+  if (!contains(keepers(), witness.from)) return {};
+  const auto found = answers_.find({witness.from, witness.incarnation});
+  if (found == answers_.end() || found->second.knows_lines)
+    return {witness.from, witness.incarnation};
+  return latest_stay(found->second.stays, witness.from, witness.incarnation);
+}
+
 // If a power cut could undo the stay of a move that a peer has recorded, the next start would take
 // that stay for another copy's.
 wire::Stay Stays::own_to_tell() const {
@@ -71,6 +107,7 @@ wire::Stay Stays::own_to_tell() const {
 std::vector<wire::Stay> Stays::to_tell() const {
   std::vector<wire::Stay> stays = parts_.log.stays();
   std::ranges::replace(stays, own(), own_to_tell());
+  std::erase_if(stays, std::mem_fn(&wire::Stay::is_deed));
   stays.resize(std::min(stays.size(), wire::Stay::kMaxKept));
   return stays;
 }
@@ -90,7 +127,7 @@ bool Stays::settled() const {
 
 wire::StayAsk Stays::question(ReplicaSet pass_to) const {
   const peers::Context& context = parts_.context;
-  return {context.id, context.incarnation, context.run, to_tell(), pass_to};
+  return {context.id, context.incarnation, context.run, to_tell(), pass_to, true};
 }
 
 void Stays::record(const std::vector<wire::Stay>& stays) {
@@ -105,8 +142,9 @@ void Stays::record(const std::vector<wire::Stay>& stays) {
   }
   // The first to go are the oldest of incarnations that have no vote.
   std::ranges::sort(known, std::greater(), [&](const wire::Stay& stay) {
-    return std::tuple(is_own(stay) || context.membership.votes(stay.id, stay.incarnation),
-                      stay.number, stay);
+    const bool own = is_own(stay) || (stay.is_deed() && is_own(stay.deed()));
+    return std::tuple(own || context.membership.votes(stay.id, stay.incarnation), stay.number,
+                      stay);
   });
   // A learner's members may be too old to say which those are.
   if (context.votes()) known.resize(std::min(known.size(), wire::Stay::kMaxKept));
@@ -128,8 +166,9 @@ void Stays::begin() {
   const wire::Stay last = own();
   const uint64_t line = last.line() + (moved_ || last.is_hearsay() ? 1 : 0);
   const uint64_t number = line << kShift | std::min<uint64_t>(context.wall_clock, kLatestTime);
-  record({{context.id, context.incarnation, std::max(last.number + 1, number),
-           std::max<uint64_t>(context.run.low, 1)}});
+  const wire::Stay stay{context.id, context.incarnation, std::max(last.number + 1, number),
+                        std::clamp<uint64_t>(context.run.low, 1, wire::Stay::kDeedRun - 1)};
+  record(stay.line() == 0 ? std::vector{stay} : std::vector{stay, stay.deed()});
   must_begin_ = false;
   confirmed_ = vouched_ && !moved_;
   began_ = true;
@@ -137,6 +176,7 @@ void Stays::begin() {
 }
 
 bool Stays::learn(std::vector<wire::Stay> stays) {
+  std::erase_if(stays, std::mem_fn(&wire::Stay::is_deed));
   const wire::Stay before = own();
   const bool replaced = std::ranges::any_of(stays, [&](const wire::Stay& stay) {
     return is_own(stay) && !trusted_ && stay > before &&
@@ -161,13 +201,17 @@ bool Stays::learn(std::vector<wire::Stay> stays) {
 bool Stays::on_ask(const peers::Sender& from, wire::StayAsk ask) {
   const peers::Context& context = parts_.context;
   const RaftLog& log = parts_.log;
+  if (!ask.knows_lines && lacks_deed(ask.asker, ask.incarnation, ask.stays)) {
+    if (ask.asker == from.from) note_older_copy(from);
+    return false;
+  }
   // A stray may learn that its proof is stale, but must not outbid the replica that took its place.
   const bool overturned = !from.stray && learn(ask.stays);
   parts_.post.to_sender(
       from,
       wire::StayAnswer{ask.asker, ask.run, context.id, context.incarnation, to_tell(),
                        latest_stay(log.synced_stays(), ask.asker, ask.incarnation), log.end().first,
-                       log.last(), voters_of(context.membership), from.stray});
+                       log.last(), voters_of(context.membership), from.stray, true});
   if (from.stray) return false;
   const ReplicaSet others = std::exchange(ask.pass_to, 0) & keepers();
   parts_.post.to_peers(others, std::move(ask));
@@ -180,12 +224,14 @@ bool Stays::on_answer(ReplicaId from, wire::StayAnswer answer) {
     if (answer.id == from) parts_.post.to_peers(only(asker), std::move(answer));
     return false;
   }
+  if (!answer.knows_lines && lacks_deed(answer.id, answer.incarnation, answer.stays)) return false;
   note_shunning(answer);
   const bool overturned = learn(answer.stays);
   if (answer.asked_by == context.run && answer.voters.size() == context.size() &&
       contains(context.others(), answer.id) && !must_begin_ && !left_behind() &&
       (!began_ || answer.synced == own())) {
     const std::pair who(answer.id, answer.incarnation);
+    answered_[answer.id] = context.now;
     answers_[who] = std::move(answer);
     judge();
   }
@@ -206,12 +252,14 @@ bool Stays::counts(const wire::StayAnswer& answer) const {
          !is_left_behind(latest_stay(answer.stays, answer.id, answer.incarnation));
 }
 
-// A new disk counts too, since it is the one that the original would ask.
+// A new disk counts too, since it is the one that the original would ask. The line begins only
+// while all run at once, so that all record it at once.
 void Stays::judge_move() {
   const peers::Context& context = parts_.context;
+  const Instant lately = context.now - kAnswerLasts * context.settings.heartbeat;
   heard_ = 0;
   for (const auto& [who, answer] : answers_) {
-    if (counts(answer)) heard_ |= only(answer.id);
+    if (counts(answer) && (began_ || answered_[answer.id] >= lately)) heard_ |= only(answer.id);
   }
   confirmed_ |= heard() == context.others();
 }

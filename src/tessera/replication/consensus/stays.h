@@ -17,6 +17,9 @@ namespace tessera::consensus {
 // other place has recorded it. No start outbids a later line, and nobody counts a word from an
 // earlier one. So any number of copies that were left behind can do nothing but rejoin.
 //
+// Release 0.3.0 does outbid any line. So it gets no answer, and has no say, unless it shows the
+// deed of its place's latest line. Without answers it neither votes nor acknowledges.
+//
 // journal/stale-proofs.md has the argument.
 class Stays {
  public:
@@ -35,11 +38,15 @@ class Stays {
 
   // The operator's word lasts until the replica has caught up, or has heard of a later stay.
   [[nodiscard]] bool vouched() const { return vouched_; }
+  // Whether that word is for files that a successor had left behind, so that peers may hold more.
+  [[nodiscard]] bool overrules() const { return vouched_ && succeeded_; }
   [[nodiscard]] bool moved() const { return moved_ && !left_behind(); }
   // Whether another copy of these files has taken their place. Only a new vouch undoes that.
   [[nodiscard]] bool left_behind() const { return !vouched_ && !trusted_ && own().is_hearsay(); }
   // The same for the peer that gives this stay as its own.
   [[nodiscard]] bool is_left_behind(const wire::Stay& stay) const;
+  // For a witness that runs 0.3.0, whose testimony leaves out its stay.
+  [[nodiscard]] wire::Stay stay_of_older(const wire::PeerHeader& witness) const;
   // Its own stay, as far as its peers may hear of it.
   [[nodiscard]] wire::Stay own_to_tell() const;
   // Whether most of its peers look for its place somewhere else.
@@ -67,6 +74,9 @@ class Stays {
   [[nodiscard]] wire::Stay own() const;
   [[nodiscard]] std::vector<wire::Stay> to_tell() const;
   [[nodiscard]] wire::StayAsk question(ReplicaSet pass_to) const;
+  [[nodiscard]] bool lacks_deed(ReplicaId id, Incarnation incarnation,
+                                const std::vector<wire::Stay>& told) const;
+  void note_older_copy(const peers::Sender& from);
   [[nodiscard]] bool learn(std::vector<wire::Stay> stays);
   void record(const std::vector<wire::Stay>& stays);
   void ask_anew();
@@ -81,11 +91,14 @@ class Stays {
   bool vouched_;
   bool moved_;
   bool must_begin_;
-  bool began_ = false;  // In this run.
+  bool succeeded_ = false;  // At its start, its place was in a line that other files had begun.
+  bool began_ = false;      // In this run.
   bool confirmed_ = false;
   std::map<std::pair<ReplicaId, Incarnation>, wire::StayAnswer> answers_;  // That confirm its stay.
   ReplicaSet heard_ = 0;
+  std::array<Instant, kMaxReplicas> answered_{};  // When each place's last answer came.
   ReplicaSet shunning_ = 0;
+  ReplicaSet older_copies_ = 0;  // Those that the operator has been told of.
   std::optional<Instant> asked_;
   std::pair<wire::Stay, ReplicaSet> told_;  // What it may tell, and whom.
 };

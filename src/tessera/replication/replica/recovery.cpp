@@ -11,7 +11,9 @@ Recovery::Recovery(CheckpointMeta checkpoint)
 bool Recovery::add(RecordKind kind, Index index, ByteView record) {
   if (kind == RecordKind::kPayload) return true;
   if (kind == RecordKind::kVote) {
-    const auto vote = wire::decode_vote(record);
+    auto vote = wire::decode_vote(record);
+    // In format 3, release 0.3.0 leaves them out. Its peers still remember this replica's stay.
+    if (vote && vote->stays.empty()) vote->stays = std::move(vote_.stays);
     vote_ = vote.value_or(vote_);
     solid_ = std::max(solid_, index);
     return vote.has_value();

@@ -1,6 +1,8 @@
 // How replicas tell each other which copy of a disk ran last. See consensus/stays.h.
 #pragma once
 
+#include <algorithm>
+
 #include "tessera/replication/wire/election.h"
 
 namespace tessera::wire {
@@ -25,15 +27,30 @@ struct Stay {
   [[nodiscard]] uint64_t line() const { return number >> kLineShift; }
   // A copy that was left behind keeps the number of its successor's stay, without the run.
   [[nodiscard]] bool is_hearsay() const { return number != 0 && run == 0; }
+
+  // The files that begin a line keep its deed among their stays. This release neither tells a deed
+  // nor learns one, but 0.3.0 tells all that it keeps. So a replica that has gone back to 0.3.0
+  // shows the deed of its line, and a copy that was left behind has none to show.
+  static constexpr uint64_t kDeedRun = ~uint64_t{0};
+  [[nodiscard]] bool is_deed() const { return run == kDeedRun; }
+  [[nodiscard]] Stay deed() const {
+    return {id, Incarnation{~static_cast<uint64_t>(incarnation)}, line() << kLineShift, kDeedRun};
+  }
 };
+
+// Whether the files that keep these stays began the line of that one.
+inline bool has_deed(const std::vector<Stay>& stays, const Stay& stay) {
+  return stay.line() == 0 || std::ranges::find(stays, stay.deed()) != stays.end();
+}
 
 struct StayAsk {
   using Growable = void;
   ReplicaId asker = kNoReplica;
   Incarnation incarnation = Incarnation::kNone;
   Run run;
-  std::vector<Stay> stays;  // The latest that the asker knows of each incarnation.
-  ReplicaSet pass_to = 0;   // Those that it may be unable to reach by itself.
+  std::vector<Stay> stays;   // The latest that the asker knows of each incarnation.
+  ReplicaSet pass_to = 0;    // Those that it may be unable to reach by itself.
+  bool knows_lines = false;  // Not from 0.3.0, nor by way of it.
 };
 
 // Goes back the way that the question came.
@@ -49,6 +66,7 @@ struct StayAnswer {
   Index last{};
   std::vector<Incarnation> voters;  // By place, as that log has them.
   bool stray = false;               // The answerer looks for the asker's place somewhere else.
+  bool knows_lines = false;         // As in the question.
 
   [[nodiscard]] Reach end() const { return {last_term, last}; }
 };
