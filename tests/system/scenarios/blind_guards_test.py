@@ -74,16 +74,24 @@ def test_vouch_refuses_a_memory_that_ends_with_its_containers_init():
     assert "ends with this container" in done.stderr, done
 
 
-@scenario.known_issue
-def test_vouch_refuses_a_memory_that_only_its_own_pipeline_shares():
+def promise_a_refusal_behind(command):
     cluster = selling()
     cluster.stop()
-    entrypoint = 'mount -t tmpfs shm /dev/shm && "$@" 2>&1 | tee log'
+    entrypoint = f"mount -t tmpfs shm /dev/shm && {command}"
     done = subprocess.run(["unshare", "--mount", "--pid", "--fork", "--mount-proc", "sh", "-c",
                            entrypoint, "sh", PROGRAM, "vouch", "-c", cluster.file, "-g", "0",
                            "-r", "0", "--yes"],
                           capture_output=True, text=True, check=True, timeout=PATIENCE_S)
     promise("ends with this container" in done.stdout, done.stdout)
+
+
+def test_vouch_refuses_a_memory_that_only_its_own_pipeline_shares():
+    promise_a_refusal_behind('"$@" 2>&1 | cat | tee log')
+
+
+@scenario.known_issue
+def test_vouch_refuses_a_memory_that_only_a_job_in_its_container_shares():
+    promise_a_refusal_behind('{ sleep 600 >&- 2>&- & "$@" 2>&1 || true; }')
 
 
 def test_an_empty_directory_learns_of_a_wrong_group_size_from_peers_that_start_later():

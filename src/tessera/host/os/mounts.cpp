@@ -8,6 +8,7 @@
 #include <fstream>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace tessera::os {
@@ -64,6 +65,28 @@ std::set<fs::path> with_its_wrappers(fs::path process) {
   }
 }
 
+// Empty unless that descriptor is a pipe.
+std::string pipe_at(const fs::path& process, const char* descriptor) {
+  std::error_code hidden;
+  const std::string target = fs::read_symlink(process / "fd" / descriptor, hidden);
+  return target.starts_with("pipe:") ? target : std::string();
+}
+
+bool feeds(const fs::path& writer, const fs::path& reader) {
+  const std::string input = pipe_at(reader, "0");
+  return !input.empty() && (input == pipe_at(writer, "1") || input == pipe_at(writer, "2"));
+}
+
+// Adds the processes that read what those write, such as `tee`.
+void add_readers(std::set<fs::path>& own, const std::vector<fs::path>& processes) {
+  for (size_t before = 0; std::exchange(before, own.size()) != own.size();) {
+    for (const fs::path& process : processes) {
+      const auto feeds_it = [&](const fs::path& writer) { return feeds(writer, process); };
+      if (std::ranges::any_of(own, feeds_it)) own.insert(process);
+    }
+  }
+}
+
 }  // namespace
 
 bool ends_with_this_process(const fs::path& path) {
@@ -71,12 +94,18 @@ bool ends_with_this_process(const fs::path& path) {
   // If the first process is hidden, so are others.
   if (stat(path.c_str(), &status) != 0 || !std::ifstream("/proc/1/mountinfo")) return false;
   if (mounted_folders("/proc/self", status.st_dev) != std::set<std::string>{"/"}) return false;
-  const std::set<fs::path> own = with_its_wrappers("/proc" / fs::read_symlink("/proc/self"));
-  return std::ranges::none_of(fs::directory_iterator("/proc"), [&](const fs::path& process) {
-    const std::string name = process.filename();
-    return std::isdigit(name[0]) != 0 && !own.contains(process) &&
-           !mounted_folders(process, status.st_dev).empty();
-  });
+  std::set<fs::path> own = with_its_wrappers("/proc" / fs::read_symlink("/proc/self"));
+  std::vector<fs::path> sharers;
+  for (const fs::path& process : fs::directory_iterator("/proc")) {
+    if (std::isdigit(process.filename().string()[0]) == 0 || own.contains(process) ||
+        mounted_folders(process, status.st_dev).empty()) {
+      continue;
+    }
+    if (!own.contains(parent_of(process))) return false;
+    sharers.push_back(process);
+  }
+  add_readers(own, sharers);
+  return std::ranges::all_of(sharers, [&](const fs::path& one) { return own.contains(one); });
 }
 
 }  // namespace tessera::os
