@@ -1,11 +1,20 @@
-# Calling a move off can stop the group as diverged
+# Calling a move off stopped the group as diverged
 
-An outside tester (a model) found it while trying the fixes for 0.4.0.
+An outside tester (a model) found it, with the script `last-1`.
 
-**How it showed.** A majority's copies elected a leader and sold nothing. After the advised second `vouch --vacated`, every replica stopped as diverged in 7 runs of 30, and the runbook for that needed `--accept-loss`. No sale was lost. 0.3.0 diverges too, in 5 of 12.
+**How it showed.** A majority's copies elected a leader and sold nothing. After the advised second `vouch --vacated`, every replica stopped as diverged in 7 runs of 30. No sale was lost. 0.3.0 diverges too, in 5 of 12.
 
-**Cause.** The copies and the originals each logged entries of their own at the same places.
+**Cause.** The copies had logged entries, so the originals were old disks. The manual and `status` advised a vouch for them all the same, and `vouch` took it.
+Being a majority, the originals then elected one of their own, which overwrote what the unmoved peers had committed.
 
-**Fix.** None was tried: **this is open.**
+**Fix.** Files that have heard of a later line cannot tell whether its copy has sold. So `vouch` refuses them without `--accept-loss`, and like `status` advises moving the copy back.
+If the operator does overrule the copies, the originals wait for all their peers, and help to elect no log that is worse than that of a peer that runs and may vote. So the group keeps whatever any of its disks has.
 
-**Test.** None for this form. `scenarios.unfinished_move` has the one in which the copies never voted.
+A copy that has only heard of a later stay in its own line still needs no `--accept-loss`. Its original has booted, and the witnesses cover whatever that did.
+We rejected making every peer a required witness, since one that has lost its disk would block the group for good.
+
+**Cost.** The second vouch takes `--accept-loss` even if the copies sold nothing, since nothing on this host shows that.
+
+**What is left.** With `--vacated` the originals do not wait, and a peer that starts late can still have another history. See [the other form](a-called-off-move-stops-the-group.md).
+
+**Tests.** In `scenarios.unfinished_move`: `originals_that_were_left_behind_get_no_vouch_but_take_the_copies_files` and `originals_that_overrule_their_copies_keep_what_one_peer_has`.

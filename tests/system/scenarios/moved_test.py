@@ -80,7 +80,6 @@ def test_a_start_before_the_vouch_does_not_hide_a_move_back():
     promise_a_wait_for_all(cluster, c, (d, e), (a, b))
 
 
-@scenario.known_issue
 def test_vouch_takes_a_whole_copy_back_on_a_host_that_has_booted_meanwhile():
     cluster, (a, b, c) = selling(3)
     stop(a, b, c)
@@ -98,6 +97,48 @@ def test_vouch_takes_a_whole_copy_back_on_a_host_that_has_booted_meanwhile():
     shutil.copytree(second.data, c.data)
     done = c("vouch", "--yes", "--vacated", check=False)
     promise(done.returncode == 0, done.stderr)
+    bring_up(a, b, c)
+    promise("conflict" in hold(cluster).stdout, "the sale was lost")
+
+
+def test_vouch_refuses_a_copy_that_has_run_elsewhere_on_a_host_that_has_sold_meanwhile():
+    cluster, (a, b, c) = selling(3)
+    stop(a, b, c)
+    second = c.copy(site=1)
+    second("vouch", "--yes", "--vacated")
+    start(a, second)
+    eventually(second.is_ready, "its readiness")
+    stop(a, second)
+    c("vouch", "--yes")
+    start(b, c)
+    sell(cluster)
+    stop(b, c)
+    c.reboot()
+    c.start()
+    eventually(lambda: "waits for" in c.log(), "its wait")
+    c.stop()
+    second("vacate")
+    shutil.rmtree(c.data)
+    shutil.copytree(second.data, c.data)
+    done = c("vouch", "--yes", check=False)
+    promise("--accept-loss" in done.stderr, "it vouches for files that lack a sale")
+
+
+def test_a_mark_that_was_rolled_back_is_no_move():
+    cluster, (a, b, c, d, e) = selling()
+    a.stop()
+    marks = {path: content for path, content in a.image().items() if a.marks in path.parents}
+    for seat in 1, 2:
+        bring_up(a)
+        sell(cluster, seat)
+        a.stop()
+    e.stop()
+    a.roll_back(a.image() | marks)
+    a.reboot()
+    a.start()
+    within(PATIENCE_S, lambda: a.is_ready() or "it is a copy" in a.log())
+    promise(a.is_ready(), "it waits for all the others")
+    assert "new incarnation" not in a.log()
 
 
 def test_the_sale_that_a_wrong_vouch_lost_can_be_listed():

@@ -47,6 +47,31 @@ def test_a_copy_over_an_older_segment_stops_its_replica():
     expect_a_stop(cluster, segment)
 
 
+def test_touching_the_segments_stops_no_replica():
+    cluster = selling(replicas=1)
+    cluster.processes[0, 0].may_exit()
+    fill_a_segment(cluster)
+    folder = cluster.data(0, 0) / "segments"
+    for seat in 1, 2:  # The second time, it has read the older segment at its start.
+        system("touch", *folder.iterdir(), folder / "new name")  # That makes it look at once.
+        (folder / "new name").unlink()
+        held = cluster("hold", "gala", "--buyer", seat, "--best", 1, "--timeout", "20s",
+                       check=False)
+        promise(held.returncode == 0, "it stopped")
+        cluster.stop()
+        cluster.start_all()
+
+
+def test_a_write_into_an_older_segment_stops_its_replica():
+    cluster, segment = with_an_earlier_copy_of_a_segment()
+    fill_a_segment(cluster)
+    with segment.open("r+b") as file:
+        file.seek(32)  # Into the first frame's header.
+        file.write(b"other bytes")
+    (segment.parent / "new name").touch()
+    expect_a_stop(cluster, segment)
+
+
 def test_a_copy_over_the_newest_segment_stops_its_replica():
     cluster, segment = with_an_earlier_copy_of_a_segment()
     sell(cluster, 1)

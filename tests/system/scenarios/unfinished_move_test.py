@@ -1,4 +1,9 @@
-"""Moves whose copies never meet all their peers."""
+"""Moves that are called off, or whose copies never meet all their peers."""
+
+import re
+import shutil
+import signal
+from pathlib import Path
 
 import scenario
 from machines import all_ready, bring_up, hold, sell, selling, start, stop
@@ -53,38 +58,94 @@ def test_a_replica_that_met_the_abandoned_copies_returns_to_a_selling_group():
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
 
 
-def call_off_after_meeting_the_peers_in_turn():
-    """The copies begin their lines, but never vote. Returns the one replica that knows of them."""
+def test_copies_that_met_their_peers_in_turn_leave_no_trace():
     cluster, (a, b, c, d, e) = selling()
     stop(a, b, c, d, e)
     copies = move(c, d, e)
     start(a, *copies)
     await_their_wait_for(b.place, *copies)
     a.stop()
+    await_their_wait_for(f"{a.place} and {b.place}", *copies)
     b.start()
     await_their_wait_for(a.place, *copies)
     stop(b, *copies)
     call_off(copies, (c, d, e))
     sell(cluster)
-    return cluster, b, (c, d, e)
+    promise_that_it_joins(b, (c, d, e))
 
 
 @known_issue
-def test_a_replica_that_recorded_the_abandoned_lines_returns_to_a_selling_group():
-    _, b, originals = call_off_after_meeting_the_peers_in_turn()
-    promise_that_it_joins(b, originals)
-
-
-def test_the_advised_vouch_mends_a_move_that_was_called_off_late():
-    cluster, b, originals = call_off_after_meeting_the_peers_in_turn()
+def test_a_peer_of_copies_that_were_ready_returns_to_originals_that_did_not_wait_for_it():
+    cluster, (a, b, c, d, e) = selling()
+    stop(a, b, c, d, e)
+    copies = move(c, d, e)
+    bring_up(a, b, *copies)
+    stop(a, b, *copies)
+    call_off(copies, (c, d, e))
+    sell(cluster)
     b.start()
-    eventually(lambda: all("If the move was called off" in original.log()
-                           for original in originals), "the advice")
-    stop(b, *originals)
-    for original in originals:
-        original("vouch", "--yes", "--vacated")
-    bring_up(b, *originals)
+    signs = "its proof is stale", "stopped answering"
+    promise(not within(PATIENCE_S / 4, lambda: any(
+        sign in original.log() for sign in signs for original in (c, d, e))), "the group stopped")
+
+
+def call_off_too_late():
+    """The copies have sold a seat with one peer. Returns once the originals have been told."""
+    cluster, (a, b, c, d, e) = selling()
+    stop(a, b, c, d, e)
+    copies = move(c, d, e)
+    bring_up(a, b, *copies)
+    stop(b, copies[0])
+    sell(cluster)
+    stop(a, *copies)
+    for copy in copies:
+        copy("vacate")
+    for original in c, d, e:
+        original("vouch", "--yes")
+    start(a, b, c, d, e)
+    eventually(lambda: all(LEFT_BEHIND in original.log() for original in (c, d, e)), "the advice")
+    cluster.stop(how=signal.SIGTERM)  # That gives them time to sync what they have heard.
+    return cluster, (a, b), (c, d, e), copies
+
+
+def test_originals_that_were_left_behind_get_no_vouch_but_take_the_copies_files():
+    cluster, peers, originals, copies = call_off_too_late()
+    for flags in (), ("--vacated",):
+        done = originals[0]("vouch", "--yes", *flags, check=False)
+        promise("may have sold since" in done.stderr, "it vouches for files that lack a sale")
+    for original, copy in zip(originals, copies):
+        shutil.rmtree(original.data)
+        shutil.copytree(copy.data, original.data)
+        original("vouch", "--yes")
+    bring_up(*peers, *originals)
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
+
+
+def test_originals_that_overrule_their_copies_keep_what_one_peer_has():
+    cluster, peers, originals, _ = call_off_too_late()
+    for original in originals:
+        original("vouch", "--yes", "--accept-loss")
+    machines = *peers, *originals
+    start(*machines)
+    within(PATIENCE_S, lambda: all_ready(*machines) or any(
+        "stopped answering" in machine.log() for machine in machines))
+    promise(all_ready(*machines), "the group stopped as diverged")
+    promise("conflict" in hold(cluster).stdout, "the sale was lost")
+
+
+def test_a_vacated_copy_beside_a_leader_is_told_how_it_can_start():
+    cluster, (a, b, c) = selling(3)
+    stop(a, b, c)
+    copy, = move(c)
+    copy("vacate")
+    bring_up(a, b)
+    sell(cluster)
+    for flags in (), ("--vacated",):
+        done = copy("vouch", "--yes", *flags, check=False)
+        mark = re.search(r"has a leader.* delete (\S+) and it will rejoin", done.stderr)
+        promise(mark and done.returncode != 0, f"it says: {done.stdout}{done.stderr}")
+    Path(mark[1]).unlink()
+    bring_up(copy)
 
 
 def test_a_copy_that_waits_for_a_dead_peer_joins_a_leader_by_the_advised_vouch():

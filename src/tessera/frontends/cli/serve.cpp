@@ -119,7 +119,7 @@ void add_vouch(CLI::App& app) {
                   "Other replicas that you know are not running, as 1,2,4")
       ->delimiter(',');
   command.add_flag("--accept-loss", flags->accept_loss,
-                   "Also take a log that may lack its last writes, and give up their sales");
+                   "Also take files that may lack the last writes, and give up their sales");
   command.add_flag("--vacated", flags->vacated,
                    "For a copy: its old host is vacated or gone for good, so it need not wait "
                    "until every other replica runs");

@@ -32,19 +32,20 @@ std::string describe_wait(GroupId group, ReplicaId replica, const replica::Repor
   }
   if (report.left_behind) {
     return fmt::format(
-        "it waits for replica {}: its files were left behind by a move, and the new copy has run "
-        "since. It rejoins once the others have a leader. If the move stands, stop it, and start "
-        "that copy. If the move was called off and these files are the newest, vacate that copy, "
-        "stop the group, run `tessera vouch --group {} --replica {} --yes --vacated` on this host "
-        "and as its user, and start the group",
+        "it waits for replica {}: its files were left behind by a move, and another copy has run "
+        "since. It rejoins once the others have a leader. If they cannot have one, stop it, and "
+        "start that copy or move it here. If that copy is lost or bad, vacate it, stop the group, "
+        "run `tessera vouch --group {} --replica {} --yes` on this host and as its user, and start "
+        "all the replicas. That may take --accept-loss, and loses what only the copies had",
         fmt::join(ids, " or "), group, replica);
   }
   if (report.moved) {
     return fmt::format(
         "it waits for replica {}: it is a copy, and every other replica must learn that the "
         "original no longer counts. Start them, with the new cluster file. Or, if its old host is "
-        "vacated or gone for good, stop it, run `tessera vouch --group {} --replica {} --yes "
-        "--vacated` on its host and as its user, and start it",
+        "vacated or gone for good, and no other copy has run since this one stopped, stop it, run "
+        "`tessera vouch --group {} --replica {} --yes --vacated` on its host and as its user, and "
+        "start it",
         fmt::join(ids, " and "), group, replica);
   }
   return fmt::format(

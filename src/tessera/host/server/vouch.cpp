@@ -49,6 +49,11 @@ std::optional<Index> vouch(const Options& options, ReplicaSet stopped,
   try {
     members = check_the_others(options, stopped, identity && identity->unused());
   } catch (const OthersLead&) {
+    try {
+      storage::refuse_if_vacated(disk, directory_options(options));
+    } catch (const storage::Refusal& refusal) {
+      throw OthersLead(fmt::format("the group has a leader, and {}", refusal.what()));
+    }
     if (options.original_vacated && identity && end_move(disk, options, identity->incarnation))
       return std::nullopt;
     throw;

@@ -6,6 +6,7 @@
 #include "tessera/host/storage/directory_parts.h"
 #include "tessera/host/storage/end_block.h"
 #include "tessera/host/storage/files.h"
+#include "tessera/host/storage/idle_note.h"
 #include "tessera/host/storage/log_parts.h"
 #include "tessera/host/storage/log_survey.h"
 #include "tessera/host/storage/vacate.h"
@@ -180,6 +181,7 @@ std::string DataDirectory::take_over_mark() {
     if (has_move_record(disk_, options_, identity_.incarnation)) record_move();
     mark->write_anew(disk_, home);
     lock_new_mark();
+    disk_.remove(idle_note_beside(file));
     disk_.remove(file);
     disk_.sync_folder(file.parent_path());
   }
@@ -223,7 +225,8 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
   writer.record_end(found);
   writer.lay_out();
   writer.begin(mark->make_salt(random),
-               options_.open_note ? options_.open_note(options_.folder / kEndNote) : nullptr);
+               options_.open_note ? options_.open_note(options_.folder / kEndNote) : nullptr,
+               open_idle_note(disk_, options_, found.end));
   const Progress start = writer.written();
   return {.parts = std::make_shared<LogParts>(
               LogParts{{layout, found}, std::move(writer), std::move(*mark), start, start}),
@@ -236,7 +239,7 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
 Proof DataDirectory::find_proof(Mark& mark, const FoundLog& found) {
   const bool bypassed = mark.was_bypassed(found);
   const Proof proof = mark.lead(proof_, bypassed ? std::optional(Proof::kNone) : std::nullopt);
-  if (bypassed) record_move();
+  if (mark.has_foreign_writes(found)) record_move();
   if (proof == Proof::kNewest) forget_move();  // It was killed just as it had caught up.
   if (!has_move_record(disk_, options_, identity_.incarnation)) return proof;
   // Before the pledge, a vouch for moved files leaves the proof that earlier releases know.
@@ -291,6 +294,7 @@ void DataDirectory::erase() {
   lock_->check();
   // First, so that whatever is left if this is cut short has no vote.
   disk_.remove(mark_file(options_.marks_folder, identity_.owner));
+  disk_.remove(idle_note_beside(mark_file(options_.marks_folder, identity_.owner)));
   disk_.sync_folder(options_.marks_folder);
   for (const char* name : {kSegments, kState, kEndNote}) disk_.remove(options_.folder / name);
   disk_.sync_folder(options_.folder);

@@ -137,7 +137,7 @@ class LogReader {
     }
     last_trim_ = std::max(last_trim_, header.first_segment);
     log_.end.frame = header.number;
-    log_.end.checksum = frame->checksum;
+    log_.end.checksum = segment.last = frame->checksum;
     segment.used_bytes += round_up(frame->size, disk_.block_bytes());
     return true;
   }

@@ -16,6 +16,7 @@ struct FoundSegment {
   uint64_t used_bytes = 0;
   Index highest{};
   bool has_end_block = false;  // Behind its last frame.
+  Checksum last;               // Of that frame.
 };
 
 struct FramePlace {

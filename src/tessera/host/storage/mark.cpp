@@ -158,12 +158,18 @@ uint64_t Mark::make_salt(uint64_t random) const {
 // A start that is cut short in its first write has not moved the mark since it made its salt. At
 // most it has written the slot again, with a copy of that frame, which a power cut has torn.
 bool Mark::was_bypassed(const FoundLog& log) const {
-  const uint64_t own = make_salt(0);
-  const auto is_foreign = [own](uint64_t salt) { return ((salt ^ own) & kSaltName) != 0; };
-  if (log.salt_after_trimmed_mark && is_foreign(*log.salt_after_trimmed_mark)) return true;
-  return std::ranges::any_of(log.salts_past_mark, [&](uint64_t salt) {
-    return is_foreign(salt) || ((own - salt) & kSaltCount) > 1;
-  });
+  const auto is_forgotten = [own = make_salt(0)](uint64_t salt) {
+    return ((own - salt) & kSaltCount) > 1;
+  };
+  return has_foreign_writes(log) || std::ranges::any_of(log.salts_past_mark, is_forgotten);
+}
+
+bool Mark::has_foreign_writes(const FoundLog& log) const {
+  const auto is_foreign = [own = make_salt(0)](uint64_t salt) {
+    return ((salt ^ own) & kSaltName) != 0;
+  };
+  return (log.salt_after_trimmed_mark && is_foreign(*log.salt_after_trimmed_mark)) ||
+         std::ranges::any_of(log.salts_past_mark, is_foreign);
 }
 
 Proof Mark::lead(std::shared_ptr<ProofRecord> record, std::optional<Proof> given) {

@@ -48,6 +48,8 @@ class Mark {
   [[nodiscard]] uint64_t make_salt(uint64_t random) const;
   // Whether a start has written to this log under another mark, and so on another machine. `log`
   // must have been read against this one.
+  [[nodiscard]] bool has_foreign_writes(const FoundLog& log) const;
+  // The same, or under this mark before it was rolled back.
   [[nodiscard]] bool was_bypassed(const FoundLog& log) const;
   // A killed process may have left its last write unsynced. Call before the first move_to, which
   // overwrites the other block.

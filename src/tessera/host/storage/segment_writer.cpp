@@ -48,7 +48,7 @@ SegmentWriter::SegmentWriter(Disk& disk, Path folder, const Layout& layout, cons
       spare_(found.spare_files.begin(), found.spare_files.end()),
       written_{found.end} {
   for (const FoundSegment& segment : found.segments)
-    live_.push_back({segment.file, segment.number});
+    live_.push_back({segment.file, segment.number, {}, segment.used_bytes, segment.last});
   if (live_.empty()) return;
   // A killed process leaves writes that can be read but are not synced, in its newest segment only.
   file_ = disk_.open(folder_ / live_.back().name);
@@ -83,7 +83,9 @@ void SegmentWriter::record_end(const FoundLog& found) {
   }
 }
 
-void SegmentWriter::begin(uint64_t salt, std::shared_ptr<Memory> note) {
+void SegmentWriter::begin(uint64_t salt, std::shared_ptr<Memory> note,
+                          std::function<void(const LogEnd&)> note_idle) {
+  note_idle_ = std::move(note_idle);
   salt_ = salt;
   note_ = std::move(note);
   if (note_) write_end_note(*note_, life_, written_.end);
@@ -164,6 +166,9 @@ void SegmentWriter::write(QueuedFrame& frame) {
     stale->second.from = offset_ + with_end.size();
   }
   offset_ += blocks.size();
+  live_.back().used_bytes = offset_;
+  live_.back().last = progress.end.checksum;
+  if (!frame.only_votes) note_idle_ = {};
   unsynced_ = true;
   written_ = progress;
 }
@@ -182,14 +187,41 @@ Progress SegmentWriter::sync() {
     if (finished != live_.end()) finished->stamp = disk_.stamp(folder_ / name);
   }
   if (note_) write_end_note(*note_, life_, written_.end);
+  if (note_idle_) note_idle_(written_.end);
   return written_;
 }
 
-void SegmentWriter::check_files() const {
-  for (const LiveFile& file : live_) {
-    if (file.stamp && disk_.stamp(folder_ / file.name) != file.stamp)
+void SegmentWriter::check_files() {
+  for (LiveFile& file : live_) {
+    if (!file.stamp) continue;
+    const std::optional<os::FileStamp> stamp = disk_.stamp(folder_ / file.name);
+    if (stamp == file.stamp) continue;
+    // `touch` changes the time as a write does, so only the frames can tell.
+    if (!stamp || stamp->inode != file.stamp->inode || stamp->size != file.stamp->size ||
+        !has_its_frames(file)) {
       fail_as_gone(folder_ / file.name);
+    }
+    file.stamp = stamp;
   }
+}
+
+bool SegmentWriter::has_its_frames(const LiveFile& live) {
+  const auto file = disk_.open(folder_ / live.name);
+  file->sync();  // Another program may have written the same bytes.
+  const AlignedBuffer buffer(live.used_bytes + layout_.block_bytes, layout_.block_bytes);
+  const ByteView bytes = buffer.span().first(file->read(0, buffer.span()));
+  std::optional<Checksum> last;
+  uint64_t at = 0;
+  while (at < std::min<uint64_t>(live.used_bytes, bytes.size())) {
+    const auto frame = unwrap(Magic::kFrame, bytes.subspan(at));
+    FrameHeader header;
+    if (!frame || !Reader(frame->contents).get(header)) return false;
+    if (header.previous != last.value_or(header.previous)) return false;
+    last = frame->checksum;
+    at += round_up(frame->size, layout_.block_bytes);
+  }
+  // An earlier copy of the file may still have its end block.
+  return last == live.last && at <= bytes.size() && !unwrap(Magic::kEnd, bytes.subspan(at));
 }
 
 void SegmentWriter::release_before(SegmentNumber first) {

@@ -33,7 +33,9 @@ class SegmentWriter {
                 Checksum life);
 
   // Call once the files are in order, before the first write. `note`, if any, will follow the end.
-  void begin(uint64_t salt, std::shared_ptr<Memory> note);
+  // So will `note_idle`, until a frame has more than votes.
+  void begin(uint64_t salt, std::shared_ptr<Memory> note,
+             std::function<void(const LogEnd&)> note_idle);
   // Durably overwrites one block. A torn frame needs that, or a later torn write could supply the
   // very blocks that it lacks, and bring it back.
   void erase(const FramePlace& place);
@@ -50,8 +52,8 @@ class SegmentWriter {
   void write(QueuedFrame& frame);
   Progress sync();
   // Throws DiskError if a segment that the next start needs is gone, or another program has
-  // written to it.
-  void check_files() const;
+  // changed its frames.
+  void check_files();
   // Frees the segments before `first`, once the mark says that no recovery will look for them.
   void release_before(SegmentNumber first);
 
@@ -66,6 +68,8 @@ class SegmentWriter {
     std::string name;
     SegmentNumber segment = 0;
     std::optional<os::FileStamp> stamp;  // Once its last write is over.
+    uint64_t used_bytes = 0;
+    Checksum last;  // Of its last frame.
   };
 
   // The segment before the newest, until the newest has been synced.
@@ -83,6 +87,7 @@ class SegmentWriter {
   // Fills in the headers. Returns the blocks to write, and how far they take the log.
   std::pair<ByteView, Progress> wrap(QueuedFrame& frame) const;
   void begin_segment(SegmentNumber segment);
+  bool has_its_frames(const LiveFile& live);
   void make_up_files();
   std::unique_ptr<File> add_spare();
   [[nodiscard]] size_t file_count() const { return live_.size() + spare_.size(); }
@@ -93,6 +98,7 @@ class SegmentWriter {
   Checksum life_;
   uint64_t salt_ = 0;
   std::shared_ptr<Memory> note_;
+  std::function<void(const LogEnd&)> note_idle_;
   std::deque<LiveFile> live_;
   std::set<std::string> spare_;  // The first is used first, so the same few files take all writes.
   std::unique_ptr<File> file_;   // The newest live one.

@@ -6,6 +6,7 @@
 
 #include "tessera/host/storage/directory_parts.h"
 #include "tessera/host/storage/files.h"
+#include "tessera/host/storage/idle_note.h"
 #include "tessera/host/storage/mark.h"
 #include "tessera/host/storage/segment_writer.h"
 
@@ -97,9 +98,18 @@ Proof proof_of_vouch(Disk& disk, const DirectoryOptions& options, const Identity
     const bool only_changed_folders =
         mark->is_vacated() && file.parent_path() != options.marks_folder;
     if (mark->is_copy() && !only_changed_folders) continue;
-    if (mark->end().frame >= end.frame) return Proof::kVouched;
-    const FoundLog log = read_log(disk, segments, life, mark->end(), [](auto...) { return true; });
-    if (log.problem.empty() && !mark->was_bypassed(log)) return Proof::kVouched;
+    const auto read_from = [&](const LogEnd& known) {
+      return read_log(disk, segments, life, known, [](auto...) { return true; });
+    };
+    if (mark->end().frame >= end.frame) {
+      if (mark->end().checksum == end.checksum) return Proof::kVouched;
+      // It may be the shorter only because this host has booted since it left.
+      const std::optional<LogEnd> since = idle_since(disk, options, mark->end());
+      if (!since || !mark->has_foreign_writes(read_from(*since))) return Proof::kVouched;
+    } else if (const FoundLog log = read_from(mark->end());
+               log.problem.empty() && !mark->has_foreign_writes(log)) {
+      return Proof::kVouched;
+    }
   }
   return Proof::kMoved;
 }

@@ -5,10 +5,12 @@
 #include "tessera/host/storage/directory_parts.h"
 #include "tessera/host/storage/end_block.h"
 #include "tessera/host/storage/files.h"
+#include "tessera/host/storage/idle_note.h"
 #include "tessera/host/storage/log_survey.h"
 #include "tessera/host/storage/mark.h"
 #include "tessera/host/storage/segment_writer.h"
 #include "tessera/host/storage/vacate.h"
+#include "tessera/replication/wire/entry.h"
 #include "tessera/replication/wire/stay.h"
 
 namespace tessera::storage {
@@ -146,10 +148,36 @@ std::optional<Mark> find_mark(Disk& disk, const DirectoryOptions& options, const
   return furthest;
 }
 
+// Whether a peer has told these files that another copy has begun a later line of stays.
+bool was_succeeded(const Life& life) {
+  const auto vote = life.found.vote ? wire::decode_vote(life.found.vote->record) : std::nullopt;
+  return vote && std::ranges::any_of(vote->stays, [&](const wire::Stay& stay) {
+           return stay.id == life.identity.owner.replica &&
+                  stay.incarnation == life.identity.incarnation && !has_deed(vote->stays, stay);
+         });
+}
+
+// Whether the log has gone on elsewhere from the last write with an entry that this mark saw.
+bool parted_while_idle(Disk& disk, const DirectoryOptions& options, const Life& life,
+                       const Mark& mark) {
+  std::optional<LogEnd> since = idle_since(disk, options, mark.end());
+  if (!since) return false;
+  since->first_segment = std::max(since->first_segment, life.found.end.first_segment);
+  const FoundLog log = read_log(disk, life.folder / kSegments, life_of(life.identity), *since,
+                                [](auto...) { return true; });
+  return log.problem.empty() && mark.has_foreign_writes(log);
+}
+
 // Throws Refusal unless a start would vote with these files, and nothing shows that they once held
 // more. Leaves `life.found` as that start will find it.
 void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& readers, Life& life,
            ShortLog short_log) {
+  if (short_log == ShortLog::kRefuse && was_succeeded(life)) {
+    throw Refusal(
+        "a move left these files behind, and the copy that took their place may have sold since. "
+        "Start that copy, or move it here. If it is lost or bad, vacate it and add --accept-loss, "
+        "which gives up what only the copies had. Then start all the replicas");
+  }
   const Path folder = life.folder / kSegments;
   const Checksum id = life_of(life.identity);
   const Layout layout(options.log_bytes, disk.block_bytes());
@@ -158,7 +186,7 @@ void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& read
   const std::optional<Mark> mark = find_mark(disk, options, life);
   std::string lack;
   bool whole = life.found.has_end_block();
-  if (mark) {
+  if (mark && !parted_while_idle(disk, options, life, *mark)) {
     LogEnd end = mark->end();  // A copy may be from before the last trim.
     end.first_segment = std::max(end.first_segment, life.found.end.first_segment);
     const FoundLog marked = read_log(
@@ -260,7 +288,9 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
   Life life = voting_life(disk, folder, *identity, readers);
   check(disk, options, readers, life, short_log);
   const Proof proof =
-      proof_of_vouch(disk, options, life.identity, life.folder / kSegments, life.found.end);
+      was_succeeded(life) && !options.original_vacated
+          ? Proof::kMoved
+          : proof_of_vouch(disk, options, life.identity, life.folder / kSegments, life.found.end);
   if (proof == Proof::kMoved) {
     write_move_record(disk, options, life.identity.incarnation);
   } else {
