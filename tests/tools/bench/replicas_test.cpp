@@ -4,7 +4,10 @@
 #include <gtest/gtest.h>
 
 #include "tessera/host/admin/procedures.h"
-#include "tessera/host/client/client.h"
+#include "tessera/host/admin/responder.h"
+#include "tessera/host/config/address.h"
+#include "tessera/host/net/endpoint.h"
+#include "tessera/host/net/poll.h"
 #include "tessera/tools/cluster/local.h"
 
 namespace tessera::bench {
@@ -73,15 +76,46 @@ TEST_F(Comparing, LeavesOutOneThatLagsUnlessAllMustAnswer) {
   EXPECT_EQ(compare_replicas(plan_, true).problems.size(), 1);
 }
 
-// It hears heartbeats, but a full buffer lets no entry into its log.
-TEST_F(Comparing, LeavesOutOneThatSeemsReadyAndNeverGetsThere) {
-  admin::Client& admin = cluster_.admin();
-  ASSERT_TRUE(admin.call({0, 4}, admin::Faults{.disk_hung = true}, 30s).value);
-  client::Client client(plan_.client_options(KeyKind::kSale));
-  for (size_t bytes = 0; bytes < 6 * kMiB; bytes += kMaxPayloadBytes) {
-    client.call({api::event_id(1, 0), api::Purchase{}, Bytes(kMaxPayloadBytes)});
+// Answers in a stopped replica's place: it always gives that status, and nothing else. A real one
+// whose disk hangs does so for only 5 s, and then says that it is not ready.
+class StuckReplica final : Network {
+ public:
+  StuckReplica(const Plan& plan, ReplicaId id, const admin::Status& status)
+      : endpoint_({plan.cluster.id, plan.keys},
+                  {.local = control_of(config::parse_address(plan.cluster.groups[0].names[id])),
+                   .accepts = {KeyKind::kOperator}}),
+        responder_(id, endpoint_.run(), *this,
+                   [status](const admin::Request& asked, const admin::Responder::Respond& respond) {
+                     if (std::holds_alternative<admin::GetStatus>(asked))
+                       respond({.value = encode(status)});
+                   }),
+        thread_([this](const std::stop_token& stop) { serve(stop); }) {}
+
+ private:
+  void serve(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      net::wait_readable(endpoint_.socket().fd(), net::now() + 20ms);
+      endpoint_.receive(64, [this](GroupId /*group*/, const Datagram& datagram) {
+        responder_.on_datagram(datagram, net::now());
+      });
+      endpoint_.flush();
+    }
   }
-  ASSERT_TRUE(admin.call({0, 4}, admin::GetStatus{}, 30s).value.value().report.ready);
+  void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override {
+    endpoint_.send(0, to, key, head, tail);
+  }
+
+  net::Endpoint endpoint_;
+  admin::Responder responder_;
+  std::jthread thread_;
+};
+
+TEST_F(Comparing, LeavesOutOneThatSeemsReadyAndNeverGetsThere) {
+  admin::Status status;
+  while (!status.report.ready)
+    status = cluster_.admin().call({0, 4}, admin::GetStatus{}, 30s).value.value();
+  cluster_.kill({0, 4});
+  const StuckReplica stuck(plan_, 4, status);
   const Comparison found = compare_replicas(plan_, false);
   EXPECT_EQ(found.problems, Lines{});
   EXPECT_EQ(found.compared, 4);
