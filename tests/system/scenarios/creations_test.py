@@ -136,13 +136,13 @@ def test_the_rename_with_the_later_position_wins():
     def rename(name):
         return web("POST", f"/v1/events/{event}/rename", {"name": name}, name)[1]
 
-    def entries():
-        return [one for one in cluster.status() if one["group"] == 1][0].get("last_index", 0)
+    def is_claimed():  # A try that times out may have got no further than a read of the event.
+        return b"first" in (cluster.data(1, 0) / "segments/0000.seg").read_bytes()
 
     eventually(lambda: "position" in rename("ball"), "the gateway to know the event")
     cluster.stop((0, 0))
-    before = eventually(entries, "group 1")
-    eventually(lambda: rename("first")["outcome"] == "unknown" and entries() > before, "its claim")
+    assert not is_claimed()
+    eventually(lambda: rename("first")["outcome"] == "unknown" and is_claimed(), "its claim")
     cluster.start_all()
     second = eventually(lambda: rename("second").get("position"), "the second rename")
     cluster.stop((0, 0))
