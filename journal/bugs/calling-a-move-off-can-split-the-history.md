@@ -18,3 +18,4 @@ We rejected making every peer a required witness, since one that has lost its di
 **What is left.** With `--vacated` the originals do not wait, and a peer that starts late can still have another history. See [the other form](a-called-off-move-stops-the-group.md).
 
 **Tests.** In `scenarios.unfinished_move`: `originals_that_were_left_behind_get_no_vouch_but_take_the_copies_files` and `originals_that_overrule_their_copies_keep_what_one_peer_has`.
+Without the rule for elections, the second fails only if the peer that lacks the sale stands first. So `Stays.AVouchThatOverrulesASuccessorElectsNoWorseLogThanAPeers` has that rule.

@@ -114,6 +114,21 @@ TEST_F(Stays, AMoveBeginsALineOnlyWhileAllAnswerAndTellsNoDeed) {
   EXPECT_EQ(take_sent<wire::StayAsk>().at(0).second.stays, std::vector{own});
 }
 
+TEST_F(Stays, AVouchThatOverrulesASuccessorElectsNoWorseLogThanAPeers) {
+  log.save_stays({{0, Incarnation::kFounder, uint64_t{1} << wire::Stay::kLineShift}});
+  consensus::Stays stays(parts, Proof::kVouched);
+  const consensus::Probation probation(parts, stays, Proof::kVouched);
+  for (const ReplicaId id : {1, 2}) EXPECT_FALSE(stays.on_answer(id, answer_of(id)));
+  const Reach worse(Term{1}, Index{8});
+  EXPECT_TRUE(probation.allows(worse));
+  hear(3, {.last = Index{9}, .last_term = Term{1}, .readiness = Readiness::kMayVote});
+  context.now += 1s;
+  EXPECT_FALSE(probation.allows(worse));
+  EXPECT_TRUE(probation.allows({Term{1}, Index{9}}));
+  context.now += 5s;
+  EXPECT_TRUE(probation.allows(worse));
+}
+
 TEST_F(Stays, AreAllKeptByALearnerWhoseMembersAreOld) {
   context.incarnation = Incarnation{9};
   consensus::Stays stays(parts, Proof::kNewest);

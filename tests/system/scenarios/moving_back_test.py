@@ -4,7 +4,7 @@ import shutil
 
 import scenario
 from rig import Cluster, ip_of, port_of
-from scenario import PATIENCE_S, promise, within
+from scenario import PATIENCE_S, eventually, promise, within
 
 
 def replaced(places):
@@ -35,6 +35,19 @@ def test_a_whole_group_sells_at_its_first_addresses():
 
 def test_one_replica_serves_at_its_first_address():
     expect_all_to_serve(replaced([1]))
+
+
+def test_a_minority_that_rejoins_at_its_first_address_is_told_to_replace():
+    cluster = replaced([1])
+    shutil.rmtree(cluster.marks(0, 1))
+    cluster.start_all(wait=False)
+    first = f"{ip_of(0, 1)}:{port_of(0, 1)}"
+    eventually(lambda: "move it back: tessera replace" in cluster("status", check=False).stdout,
+               "the advice")
+    eventually(lambda: cluster("replace", "-g", 0, "-r", 1, first, check=False).returncode == 0)
+    promise(within(PATIENCE_S, lambda: cluster("status", check=False).returncode == 0),
+            "it never votes")
+    assert first in cluster.file.read_text()
 
 
 scenario.main()
