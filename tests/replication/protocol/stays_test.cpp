@@ -168,6 +168,28 @@ TEST_F(Stays, AreNotAskedOfEarlierReleasesBeforeThePledge) {
   EXPECT_TRUE(stays.confirmed());
 }
 
+TEST_F(Stays, ChangeNeitherWireNorLogAtAPlainStartAmongEarlierReleases) {
+  context.format = context.pledged = wire::kStaysFormat - 1;
+  consensus::Stays stays(parts, Proof::kNewest);
+  hear_everyone();
+  stays.poll();
+  EXPECT_TRUE(stays.settled());
+  EXPECT_EQ(writes, 0);
+  EXPECT_TRUE(take_sent<wire::StayAsk>().empty());
+}
+
+// Only that record lets it see later that the proof on an earlier host is stale.
+TEST_F(Stays, CostOneWriteAndNoMessageAtAStartWithoutProofAmongEarlierReleases) {
+  context.format = context.pledged = wire::kStaysFormat - 1;
+  consensus::Stays stays(parts, Proof::kNone);
+  hear_everyone();
+  for (int polls = 0; polls < 3; ++polls, context.now += context.settings.heartbeat) stays.poll();
+  EXPECT_EQ(writes, 1);
+  log.on_synced(writes);
+  EXPECT_TRUE(stays.settled());
+  EXPECT_TRUE(take_sent<wire::StayAsk>().empty());
+}
+
 TEST_F(Stays, AreSkippedByEarlierReleasesBeforeThePledge) {
   const wire::VoteRecord record{{Term{3}, 1},
                                 {{Incarnation::kFounder, Index{7}, Term{2}}, {}},
