@@ -35,8 +35,7 @@ The first version still wrote 4 MiB at once in one run of five. The leader asked
 | Comparing the leader's last sync with its heir's | A volume that is limited by a bucket of tokens looks quick whenever it has any to spare, as it has between its checkpoints |
 
 **Caused by this fix.** A leader whose disk alone was slow could [keep the lead for good](slow-leader-keeps-the-lead.md). It can still hold the group at its rate for a while.
-
-**Cost.** A disk whose every write takes over 100 ms, while its syncs are quick, gets only 512 KiB for each write.
+A disk that only answered late [was taken for a full one](late-writes-pass-for-a-full-disk.md).
 
 **Limits.** Only the time of writes tells the rate. A file system without direct writes spends that time in the sync, so there the bound stays at 48 MiB.
 The least backlog of 512 KiB and a rest take over 500 ms beside a checkpoint, on a disk of under 4 MB/s.

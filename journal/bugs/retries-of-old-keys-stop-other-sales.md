@@ -24,4 +24,4 @@ They only fill the store's cache, so no result depends on them. In the script th
 **Limit.** The reads are spread, and not spared. A disk that serves few at once, or only so many a second, still holds the group's sales up for as long as it needs for the retries that are in the log:
 5,000 at 3,000 reads a second take 1.7 s. Admission counts that wait as a queue, and then lets fewer in.
 
-**Test.** `slow_disk.retries_of_old_keys_hold_up_no_other_event`.
+**Test.** `slow_disk.retries_of_old_keys_hold_up_no_other_event`. The same `on_a_disk_with_few_reads` is expected to fail.

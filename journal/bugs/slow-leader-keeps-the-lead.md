@@ -22,6 +22,7 @@ A write of under 25 ms can now only raise the estimate.
 **Cost.** A disk that has only had short writes takes a first burst unchecked, up to the bound of 48 MiB. It is synced in parts.
 
 **Still open.** A slow leader stays during the first 12 s of its checkpoint, and for up to 12 s after its followers were overloaded too. By the code, it also stays while too many followers run out of room at least every 2 s.
+A volume that is limited by a bucket of tokens looks quick until its own checkpoint, which comes every 10 s. So no measure of the followers' disks can tell sooner whether an heir would do better, and a leader that left sooner would pass the lead round an overloaded group.
 
 **Tests.** `DiskPaces.FollowersWhoseSyncsAreSlowMayStillRunAhead`, `FollowersHiccupsDoNotAddUpToASlowDisk` and `AShortWriteMakesNoDiskLookSlow`, and `slow_disk.a_leader_whose_disk_alone_is_overloaded_hands_over_where_syncs_are_slow`.
-`hands_over_after_a_slow_spell` allows 5 s, and is still expected to fail.
+`hands_over_after_a_slow_spell` allows 5 s, and is still expected to fail. It depends on timing, so `DiskPaces.ALeaderIsExpectedToFail*` asserts the miss too.

@@ -43,6 +43,20 @@ TEST_F(DiskPaces, SlowSyncsAreNoSlowDisk) {
   EXPECT_EQ(room(), 120 * kMiB);
 }
 
+TEST_F(DiskPaces, WritesThatOnlyAnswerLateLetTheBacklogGrow) {
+  write(256 * kKiB, 120ms);
+  disk.write_latency = 120ms;
+  write(512 * kKiB, 120ms);
+  EXPECT_EQ(room(), 2 * kMiB);
+  write(kMiB, 120ms);
+  EXPECT_EQ(room(), 4 * kMiB);
+  write(256 * kKiB, 200ms);
+  EXPECT_EQ(room(), 4 * kMiB);
+  // By now the rate shows.
+  write(2 * kMiB, 480ms);
+  EXPECT_EQ(room(), 2 * kMiB);
+}
+
 TEST_F(DiskPaces, AHiccupIsForgottenWithTheNextWrite) {
   write(4 * kKiB, 1s);
   EXPECT_EQ(room(), DiskPace::kLeastBacklogBytes);
@@ -82,6 +96,18 @@ TEST_F(DiskPaces, ALeaderKeepsToItsDiskUnlessTheOthersHaveProvedQuicker) {
   EXPECT_EQ(room(), kMiB);
   pass(3s);
   EXPECT_EQ(room(), UINT64_MAX);
+}
+
+// It asserts the miss. See journal/bugs/slow-leader-keeps-the-lead.md.
+TEST_F(DiskPaces, ALeaderIsExpectedToFailToLetQuickFollowersRunAheadDuringItsCheckpoint) {
+  context.leader = context.id;
+  write(kMiB, 100ms, 100ms);
+  disk.unwritten_bytes = kMiB;
+  for (Duration checkpoint_for = 200ms; checkpoint_for < 11s; checkpoint_for += 100ms) {
+    write(kMiB, 100ms, checkpoint_for);
+    ASSERT_EQ(room(), 0);
+    ASSERT_TRUE(context.at_disks_pace);
+  }
 }
 
 TEST_F(DiskPaces, FollowersWhoseSyncsAreSlowMayStillRunAhead) {

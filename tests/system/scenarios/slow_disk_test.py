@@ -1,6 +1,7 @@
 """A disk that has more to do than it can."""
 
 import itertools
+import json
 import os
 import re
 import threading
@@ -90,6 +91,25 @@ def test_overloaded_disks_cause_no_hand_over_through_their_checkpoints():
     promise(not handed_over, "a leader handed over")
 
 
+def test_a_disk_that_only_answers_late_sheds_nothing():
+    """The load is 10 MB/s. In frames of 4 MiB and with its small writes, the log can take 20."""
+    cluster = init_in_memory(replicas=1, log_bytes=256 << 20)
+    start_on_a_disk_that_can_slow_down(cluster)
+    Path("load.toml").write_text(f"duration_s = 8\n{PURCHASES}")
+    bench = cluster.spawn("bench", "bench", "load.toml", "--config", cluster.file, "--rate", 600,
+                          "--timeout", 30, "--dir", ".", "--report", "report.json")
+    eventually(lambda: metrics(0)["requests_applied_total"] > 200, "the load")
+    late = Path("disk-0/late_writes")
+    late.touch()
+    eventually(lambda: metrics(0)["requests_applied_total"] > 4200
+               or metrics(0)["requests_shed_total"] > 0, "most of the load")
+    late.unlink()  # The benchmark's last check would wait for a checkpoint.
+    bench.wait(PATIENCE_S)
+    report = json.loads(Path("report.json").read_text())
+    promise(report["answered"] == report["offered"], report["outcomes"])
+    assert report["latency_ms"]["p50"] > 120, report["latency_ms"]
+
+
 def test_a_leader_whose_disk_alone_is_overloaded_hands_over_where_syncs_are_slow():
     cluster = init_in_memory(log_bytes=128 << 20)
     start_on_a_disk_that_can_slow_down(cluster)
@@ -114,7 +134,8 @@ def test_a_leader_whose_disk_alone_is_overloaded_hands_over_after_a_slow_spell()
     promise(within(5, lambda: not metrics(leader)["is_leader"]), "the slow leader stayed for 5 s")
 
 
-def test_retries_of_old_keys_hold_up_no_other_event():
+def retry_old_keys(slowness):
+    """Starts 100 retries whose keys only the disk knows. Returns a timed hold at another event."""
     cluster = init_in_memory(replicas=1)
     cluster.start_all()
     for name in ("old", "gala"):
@@ -132,11 +153,22 @@ def test_retries_of_old_keys_hold_up_no_other_event():
     cluster.stop((0, 0))
     start_on_a_disk_that_can_slow_down(cluster)
     hold("gala", "first")
-    slow_down(0)
-    retries = [threading.Thread(target=hold, args=("old", key)) for key in range(0, 5000, 50)]
-    for retry in retries:
-        retry.start()
-    wait = hold("gala", "second")
+    Path(f"disk-0/{slowness}").touch()
+    for key in range(0, 5000, 50):
+        threading.Thread(target=hold, args=("old", key)).start()
+    return lambda: hold("gala", "second")
+
+
+def test_retries_of_old_keys_hold_up_no_other_event():
+    wait = retry_old_keys("slow")()
+    promise(wait < 0.2, f"a hold waited {wait:.1f} s behind another event's retries")
+
+
+@known_issue
+def test_retries_of_old_keys_hold_up_no_other_event_on_a_disk_with_few_reads():
+    hold = retry_old_keys("few_reads")
+    within(5, lambda: (now := metrics(0))["commit_index"] > now["applied_index"])
+    wait = hold()
     promise(wait < 0.2, f"a hold waited {wait:.1f} s behind another event's retries")
 
 

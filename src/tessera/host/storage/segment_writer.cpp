@@ -173,6 +173,12 @@ void SegmentWriter::write(QueuedFrame& frame) {
   written_ = progress;
 }
 
+void SegmentWriter::write_end_again() {
+  const AlignedBuffer block(1, layout_.block_bytes);
+  fill_end_block(block.span(), written_.end);
+  file_->write(offset_, block.span());
+}
+
 Progress SegmentWriter::sync() {
   if (!unsynced_) return written_;
   file_->sync();

@@ -50,6 +50,8 @@ class SegmentWriter {
   // For the frame that will be written next: a move that need not wait for it, if there is one.
   std::optional<MarkMove> move_carrying(QueuedFrame& frame, size_t room) const;
   void write(QueuedFrame& frame);
+  // Between a write and its sync: a small write that changes nothing, for the caller to time.
+  void write_end_again();
   Progress sync();
   // Throws DiskError if a segment that the next start needs is gone, or another program has
   // changed its frames.

@@ -58,6 +58,7 @@ LogUsage ThreadedLog::usage() const {
   usage.written_bytes = parts_->synced.tally.bytes;
   usage.writing_time = writing_time_;
   usage.last_sync_time = last_sync_time_;
+  usage.write_latency = write_latency_;
   return usage;
 }
 
@@ -123,17 +124,37 @@ void ThreadedLog::write_until_stopped() {
   }
 }
 
+// A large write is slow both on a disk that is full and on one that only answers late. A small one
+// tells them apart. One quick answer among late ones is luck, so it only halves the result.
+Duration ThreadedLog::time_latency(size_t bytes, Duration took) {
+  constexpr size_t kSmallWriteBytes = 64 * kKiB;
+  constexpr int kRestPerSmallWrite = 8;
+  constexpr Duration kLongestRest = 2s;
+  if (bytes > kSmallWriteBytes) {
+    const Instant began = os::now();
+    if (took < LogUsage::kShortWrite || began < next_small_write_) return write_latency_;
+    parts_->writer.write_end_again();
+    took = os::now() - began;
+    next_small_write_ = began + took + std::min(kRestPerSmallWrite * took, kLongestRest);
+  }
+  return std::max(took, write_latency_ / 2);
+}
+
 size_t ThreadedLog::write_part(std::span<QueuedFrame> frames, PacedCheck& older_segments) {
   // Commits go on while a slow disk works off a burst. Slow syncs are not made more frequent.
   constexpr Duration kLongestPart = 100ms;
   const Instant began = os::now();
   const Instant part_ends = began + std::max(kLongestPart, 2 * last_sync_time_);
   size_t count = 0;
+  size_t bytes = 0;
   // The writer syncs before it begins a segment in any case.
   do {
     parts_->writer.write(frames[count]);
+    bytes += frames[count].size;
   } while (++count < frames.size() && frames[count].segment == frames[0].segment &&
            os::now() < part_ends);
+  const Duration wrote_for = os::now() - began;
+  const Duration latency = time_latency(bytes, wrote_for);
   const Instant written = os::now();
   const Progress synced = parts_->writer.sync();
   const Duration sync_time = os::now() - written;
@@ -141,7 +162,8 @@ size_t ThreadedLog::write_part(std::span<QueuedFrame> frames, PacedCheck& older_
   std::unique_lock lock(mutex_);
   parts_->synced = synced;
   synced_at_ = os::now();
-  writing_time_ += written - began;
+  writing_time_ += wrote_for;
+  write_latency_ = latency;
   last_sync_time_ = sync_time;
   const bool mark_is_due = parts_->mark_is_due();
   lock.unlock();

@@ -50,6 +50,8 @@ class ThreadedLog final : public Log {
   void write_until_stopped();
   // Writes and syncs the first of these, and more for as long as that is quick. Returns how many.
   size_t write_part(std::span<QueuedFrame> frames, PacedCheck& older_segments);
+  // Call after writing these bytes in that time, and before their sync.
+  [[nodiscard]] Duration time_latency(size_t bytes, Duration took);
   void mark_until_stopped();
   void report(Duration mark_wait);
   // Returns whether it was running.
@@ -68,6 +70,8 @@ class ThreadedLog final : public Log {
   Instant synced_at_;
   Duration writing_time_{};
   Duration last_sync_time_{};
+  Duration write_latency_{};
+  Instant next_small_write_;  // The writer's own.
   std::thread writer_;
   std::thread marker_;
 };

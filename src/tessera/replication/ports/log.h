@@ -17,6 +17,9 @@ enum class RecordKind : uint8_t {
 using WriteId = uint64_t;
 
 struct LogUsage {
+  // A write that takes less is never a sign of overload.
+  static constexpr Duration kShortWrite = 25ms;
+
   uint64_t unsynced_bytes = 0;
   uint64_t used_bytes = 0;  // In segments that have not been trimmed.
   // The rest tells the disk's rate. A log that does not time its writes leaves it at zero.
@@ -24,6 +27,7 @@ struct LogUsage {
   uint64_t written_bytes = 0;    // In this run.
   Duration writing_time{};       // What those took, without their syncs.
   Duration last_sync_time{};
+  Duration write_latency{};  // How long the disk has lately taken over a small write.
 };
 
 // The durable log: records only ever go on its end. No call blocks. The host reports progress

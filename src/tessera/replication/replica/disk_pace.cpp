@@ -3,8 +3,9 @@
 namespace tessera::replica {
 namespace {
 
-// Where syncs are slow, the backlog may take this many of them, so that the disk mostly writes.
-constexpr int kSyncsPerBacklog = 4;
+// Where the disk is slow to answer, the backlog may take this many times as long as a small write
+// and its sync, so that the disk mostly writes.
+constexpr int kLatenciesPerBacklog = 4;
 // A sound disk has written a checkpoint by then, however heavy the load.
 constexpr Duration kLongCheckpoint = 1s;
 // Each follower begins a checkpoint of its own within this time, and so shows if its disk is any
@@ -52,10 +53,12 @@ void DiskPace::poll(const LogUsage& usage, Duration checkpoint_for) {
   if (const Duration wrote_for = usage.writing_time - before.writing_time; wrote_for > 0us) {
     // One slow sync is only a hiccup.
     const Duration sync_time = std::min(usage.last_sync_time, before.last_sync_time);
-    const Duration backlog = std::max(kBacklog, kSyncsPerBacklog * sync_time);
+    const Duration backlog =
+        std::max(kBacklog, kLatenciesPerBacklog * (usage.write_latency + sync_time));
     const uint64_t bytes = usage.written_bytes - before.written_bytes;
     // A short write is mostly latency, so it shows only how quick the disk is at least.
-    const uint64_t least = wrote_for < kBacklog / 4 ? backlog_bytes_ : kLeastBacklogBytes;
+    const bool is_short = wrote_for < std::max(LogUsage::kShortWrite, 2 * usage.write_latency);
+    const uint64_t least = is_short ? backlog_bytes_ : kLeastBacklogBytes;
     backlog_bytes_ = std::max<uint64_t>(bytes * backlog / wrote_for, least);
     wrote_at_ = context_.now;
     if (checkpoint_for > kLongCheckpoint) rest(wrote_for, usage.used_bytes);
