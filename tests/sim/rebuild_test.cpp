@@ -157,6 +157,25 @@ TEST_P(Rebuilds, ALongSnapshotOutlastsItsSourcesPauseAndSaysWhenItWillEnd) {
   world->fabric().widen_all();
 }
 
+TEST_P(Rebuilds, ASnapshotFloodsNoSlowLinkWhoseQueueIsShort) {
+  start_busy();
+  load(4000);
+  wait(6s);
+  load(0);
+  node(b).wipe();
+  world->fabric().narrow(node(b).ip(), 64 * kKiB, 500ms);
+  node(b).start();
+  until(
+      "a snapshot", [this] { return report(b).headway.snapshot_bytes > 0; }, 10s);
+  wait(5s);  // The first window goes out before the link's speed is known.
+  ASSERT_GT(report(b).headway.snapshot_bytes_left, 256 * kKiB);
+  const uint64_t lost = world->fabric().lost();
+  until(
+      "the rest", [this] { return report(b).headway.snapshot_bytes_left == 0; }, 60s);
+  EXPECT_EQ(world->fabric().lost(), lost);
+  world->fabric().widen_all();
+}
+
 TEST_P(Rebuilds, AReplicaSaysWhileItIsLosingGround) {
   start_busy();
   node(b).paces().least_sync = node(b).paces().most_sync = 1s;

@@ -14,6 +14,8 @@ constexpr size_t kSlowLinkBytesPerS = 1'000'000;
 constexpr Duration kSlowLinkQueue = peers::Paths::kLongQueue / 2;
 // A few datagrams, so that their spacing still shows the link's speed.
 constexpr size_t kLeastTimedBytes = 4 * kKiB;
+// No queue lasts this long without a new chunk, and the path may have changed by then.
+constexpr Duration kSpellEndsAfter = 10s;
 
 }  // namespace
 
@@ -28,16 +30,22 @@ void Slots::fetch(ReplicaId source, const wire::Chunk& chunk) {
   if (slots_.empty()) polled_ = context_.now;
   slots_.push_back(
       {context_.term, source, roster_[source].run, next_transfer_++, chunk, context_.now});
+  if (std::exchange(fetched_, context_.now) < context_.now - kSpellEndsAfter) {
+    least_distance_ = Duration::max();
+  }
+  if (distance() > 0us) least_distance_ = std::min(least_distance_, distance());
   if (used() == context_.settings.receive_slots) TESSERA_MARK("all receive slots in use");
   ask(slots_.back());
 }
 
 void Slots::ask(Slot& slot) {
   slot.asked = context_.now;
+  slot.goes_on_at.reset();
   slot.ask_again = context_.now + kAskAgainAfter + slot.stalled / 2;
   context_.wake_at(slot.ask_again);
   // A chunk of entries may be a hundred times the size that was expected.
-  const size_t share = slot.begun ? room() / used() : 2 * room() / context_.settings.receive_slots;
+  size_t share = slot.begun ? room() / used() : 2 * room() / context_.settings.receive_slots;
+  if (spares_link(slot)) share = std::min(share, slow_chunk_bytes());
   post_.to_peers(only(slot.source), wire::ChunkAsk{slot.transfer, slot.chunk,
                                                    first_bytes(slot.assembly.missing(), share)});
 }
@@ -52,33 +60,46 @@ size_t Slots::chunk_bytes() const {
   return std::min(room() / context_.settings.receive_slots, most_bytes_);
 }
 
+bool Slots::spares_link(const Slot& slot) const {
+  return link_is_slow() && std::holds_alternative<wire::FileChunk>(slot.chunk);
+}
+
+bool Slots::link_is_slow() const { return link_bytes_per_s_ < kSlowLinkBytesPerS; }
+
+size_t Slots::slow_window() const {
+  return link_bytes_per_s_ * (std::min(distance(), least_distance_) + kSlowLinkQueue) / 1s;
+}
+
+size_t Slots::slow_chunk_bytes() const {
+  return std::max(slow_window() / context_.settings.receive_slots, kLeastTimedBytes);
+}
+
 // The window assumes the slowest link that a failover allows for. On a far slower one it would be
 // seconds of queue, in which the source seems silent and the queue passes for distance.
 size_t Slots::file_chunk_bytes() const {
   if (!has_free()) return 0;
-  if (link_bytes_per_s_ >= kSlowLinkBytesPerS) return chunk_bytes();
-  // A pause of the source passes for its distance too.
-  const Duration path = std::min(distance(), roster_.distance());
-  const size_t window = link_bytes_per_s_ * (path + kSlowLinkQueue) / 1s;
-  const size_t bytes = std::max(window / context_.settings.receive_slots, kLeastTimedBytes);
-  return used() * bytes <= window ? std::min(bytes, most_bytes_) : 0;
+  if (!link_is_slow()) return chunk_bytes();
+  const size_t bytes = slow_chunk_bytes();
+  return used() * bytes <= slow_window() ? std::min(bytes, most_bytes_) : 0;
 }
 
-// A source sends an answer's pieces at once, so they come at the link's speed.
-void Slots::time_link(Slot& slot, size_t bytes, bool last) {
-  if (!slot.begun) {
-    slot.answer_began = context_.now;
-  } else {
-    slot.answer_bytes += bytes;
+// A source sends an answer's pieces at once, so they come at the link's speed. A full queue drops
+// an answer's end, so any two neighbours must do.
+void Slots::time_link(Slot& slot, const wire::ChunkPiece& piece, size_t bytes) {
+  const bool follows = std::exchange(slot.goes_on_at, piece.offset + bytes) == piece.offset;
+  // A chunk of one piece tells nothing, so the next ones grow until they have two.
+  if (bytes == piece.total && bytes >= kLeastTimedBytes) {
+    link_bytes_per_s_ = std::min(2 * link_bytes_per_s_, kQuickLinkBytesPerS);
   }
-  if (!last || slot.answer_began == kNever) return;
-  const Duration took = context_.now - std::exchange(slot.answer_began, kNever);
-  if (slot.answer_bytes == 0 && bytes < kLeastTimedBytes) return;
-  // A pause here slows one answer, but not several.
-  link_bytes_per_s_ = std::max<size_t>(
-      link_bytes_per_s_ / 2,
-      took == 0us ? kQuickLinkBytesPerS
-                  : std::min<size_t>(slot.answer_bytes * 1s / took, kQuickLinkBytesPerS));
+  if (!follows) return;
+  timed_bytes_ += bytes;
+  timed_gaps_ += context_.now - slot.piece_came;
+  if (timed_bytes_ < kLeastTimedBytes) return;
+  const size_t speed =
+      std::exchange(timed_bytes_, 0) * 1s / std::max(std::exchange(timed_gaps_, {}), 1us);
+  // A pause here widens one gap, and then closes a few.
+  link_bytes_per_s_ = std::clamp(speed, link_bytes_per_s_ / 2,
+                                 std::min(2 * link_bytes_per_s_ + 1, kQuickLinkBytesPerS));
 }
 
 void Slots::widen() {
@@ -127,7 +148,7 @@ void Slots::on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, Byt
   context_.counters.transfer_bytes_in += bytes.size();
   stall_ = {};
   context_.pulls.on_arrived(bytes.size(), distance(), context_.now);
-  time_link(*slot, bytes.size(), piece.last != 0);
+  time_link(*slot, piece, bytes.size());
   slot->begun = true;
   slot->piece_came = context_.now;
   excuse_since(slot->asked);
@@ -183,7 +204,9 @@ std::optional<Slots::Failure> Slots::poll(bool waiting) {
     }
     if (TESSERA_PLANTED("no_transfer_fencing") && slot.term != context_.term) continue;
     const peers::Paths& paths = roster_.paths();
-    const Instant answer_due = slot.asked + paths.queue_into(slot.source) + kAskAgainAfter / 2;
+    // A slow link has no room for an answer that comes twice, and its queue may pass for distance.
+    const Instant answer_due = slot.asked + paths.queue_into(slot.source) + kAskAgainAfter / 2 +
+                               (spares_link(slot) ? paths.distance(slot.source) : 0us);
     // A source that is paused would find every request waiting, and answer them all.
     const bool runs = std::max(roster_[slot.source].arrived, slot.piece_came) >= slot.asked;
     if (!slot.assembly.complete() && context_.due(slot.ask_again) && runs &&

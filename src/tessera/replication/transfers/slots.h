@@ -70,9 +70,8 @@ class Slots {
     Instant asked;
     Instant ask_again;
     Instant piece_came;
-    // Of the first answer, until its last piece. The bytes are those after its first.
-    Instant answer_began = kNever;
-    size_t answer_bytes = 0;
+    // Where the last piece ended, unless the next belongs to another answer.
+    std::optional<size_t> goes_on_at;
     Duration stalled{};  // Since its last piece, not counting time that this process was paused.
     bool begun = false;
     bool refused = false;
@@ -82,7 +81,12 @@ class Slots {
   void ask(Slot& slot);
   [[nodiscard]] Duration distance() const;
   [[nodiscard]] size_t room() const;
-  void time_link(Slot& slot, size_t bytes, bool last);
+  [[nodiscard]] bool link_is_slow() const;
+  // Chunks of entries keep their window, since a failover may wait for them.
+  [[nodiscard]] bool spares_link(const Slot& slot) const;
+  [[nodiscard]] size_t slow_window() const;
+  [[nodiscard]] size_t slow_chunk_bytes() const;
+  void time_link(Slot& slot, const wire::ChunkPiece& piece, size_t bytes);
   void excuse_since(Instant asked);
   void time_stall(Duration elapsed, bool waiting);
   [[nodiscard]] bool timed_out(const Slot& slot) const;
@@ -95,6 +99,12 @@ class Slots {
   uint64_t next_transfer_;
   Instant polled_;
   size_t link_bytes_per_s_ = kQuickLinkBytesPerS;
+  // Of the pieces since that was last judged: those that came right after another, and their gaps.
+  size_t timed_bytes_ = 0;
+  Duration timed_gaps_{};
+  // In this spell of fetching. A lasting queue, or a pause of the source, passes for distance.
+  Duration least_distance_ = Duration::max();
+  Instant fetched_;
   Duration stall_{};  // Since any slot had a piece. Stale pieces and new slots do not end it.
   size_t most_bytes_ = context_.settings.transfer_chunk_bytes;
 };
