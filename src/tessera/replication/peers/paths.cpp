@@ -93,6 +93,15 @@ void Paths::measure_flood(Duration queue) {
   }
 }
 
+Duration Paths::mean_queue_from(ReplicaSet replicas) const {
+  const ReplicaSet peers = replicas & context_.others();
+  Duration mean{};
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (contains(peers, id)) mean += queue_from(id) / std::popcount(peers);
+  }
+  return mean;
+}
+
 Duration Paths::own_queue() const {
   return std::max<Duration>(context_.now - drained_ - context_.settings.heartbeat, 0us);
 }

@@ -36,6 +36,7 @@ class Paths {
   [[nodiscard]] Duration distance(ReplicaId peer) const { return paths_[peer].distance.mean(); }
   // How much later than on an empty path its last status came.
   [[nodiscard]] Duration queue_from(ReplicaId peer) const { return paths_[peer].queue; }
+  [[nodiscard]] Duration mean_queue_from(ReplicaSet replicas) const;
   // Just after a status: the part of that which all paths share. The rest may be a longer path.
   [[nodiscard]] Duration link_queue() const { return context_.now - drained_; }
   // How long a request waits on the way into that peer. It grows without end if the peer is deaf.

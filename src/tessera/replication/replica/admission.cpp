@@ -16,7 +16,10 @@ void Admission::on_ordered(const bodies::Body& body) {
   used_sum_ += 1.0 * body.demand.used_bytes * body.ref.shape.size();
   bytes_ += body.ref.shape.size();
   sends_ += body.demand.senders;
-  if (body.demand.shed > 0) detour_.on_shed(context_.now);
+  if (body.demand.shed > 0) {
+    detour_.on_shed(context_.now);
+    shed_ = context_.now;
+  }
   least_pool_wait_ = std::min(least_pool_wait_, context_.now - std::max(body.first_seen, began_));
 }
 
@@ -57,6 +60,31 @@ Duration Admission::less_detour(Duration queue, wire::Grant& grant) {
   return std::max(queue - detour_.length(), 0us);
 }
 
+// What waits for a sync is in no queue, and a cut that left it no room would starve a light load.
+size_t Admission::least_bytes() const {
+  const Duration sync_time = Duration(roster_[context_.id].status.strain_us) -
+                             roster_.paths().mean_queue_from(roster_.all_alive());
+  const Duration counted = std::clamp<Duration>(sync_time, 0us, kLongestSync);
+  return std::max<size_t>(kLeastBytes, counted / 1ms * kSlowestBytesPerMs);
+}
+
+// What a stall has held up comes all at once, and would pass for the start of a rush.
+void Admission::weigh_load(Duration elapsed) {
+  const double most_sends_per_s = context_.settings.bodies_per_s / 4.0;
+  const double taken_s = std::max(1.0 * bytes_ / kIdleBytes, sends_ / most_sends_per_s);
+  const double allowed_s = 2 * shedding_.excuse() / 1.0s;
+  burst_s_ = std::clamp<double>(burst_s_ + taken_s - elapsed / 1.0s, 0.0, allowed_s);
+  light_ = (bytes_per_s_ < kIdleBytes && best_sends_per_s_ < most_sends_per_s) ||
+           (light_ && burst_s_ < allowed_s);
+}
+
+// A busy machine makes such queues several times a second, and the window would never grow back.
+bool Admission::is_a_hiccup(Duration queue) {
+  if (queue <= kTarget) unqueued_ = context_.now;
+  return light_ && shed_ < context_.now - kMemory && queue < Shedding::kShedAfter &&
+         context_.now < unqueued_ + kHiccup;
+}
+
 void Admission::set_window(Duration queue, bool held_back, Duration commit_time, size_t clients,
                            wire::Grant& grant) {
   const Duration unqueued = std::max(commit_time - queue, 0us) + 2 * roster_.distance() + kPeriod;
@@ -86,8 +114,8 @@ void Admission::set_window(Duration queue, bool held_back, Duration commit_time,
     cut_ = context_.now;
     queue_at_cut_ = queue;
   }
-  grant.quota_bytes =
-      std::clamp<double>(std::ceil(quota), std::max<size_t>(kLeastBytes / clients, 16), kMostBytes);
+  const size_t least = std::max<size_t>(least_bytes() / clients, 16);
+  grant.quota_bytes = std::clamp<double>(std::ceil(quota), least, kMostBytes);
   // Thin clients may put more into the relays' queues, since one datagram is cheaper than two.
   const double queueable = bytes_per_s_ * (wire::kRelayQueue / 1.0s) / clients + wire::kBodyCharge;
   grant.window_bytes = std::max<double>(
@@ -115,7 +143,7 @@ void Admission::set_pace(Duration commit_time, size_t clients, wire::Grant& gran
 // Where replicas have to wait for a processor there is always a queue, and no cut shortens it.
 Duration Admission::less_noise(Duration queue, Duration elapsed, size_t clients,
                                const wire::Grant& grant) {
-  const bool next_to_nothing = grant.quota_bytes * clients <= 2 * kLeastBytes &&
+  const bool next_to_nothing = grant.quota_bytes * clients <= 2 * least_bytes() &&
                                sends_per_s_ < context_.settings.bodies_per_s / 4.0 &&
                                context_.membership.is_quorum(grant.open);
   if (!next_to_nothing) loaded_ = context_.now;
@@ -139,16 +167,16 @@ void Admission::review(Duration oldest, Duration commit_time, size_t clients, wi
   if (bytes_ > 0 || oldest == 0us) pool_wait_ = bytes_ > 0 ? least_pool_wait_ : 0us;
   // Bodies may have to wait for the last entry's commit, and the next entry then takes them all.
   const Duration met = std::max(less_detour(group_queue(), grant), pool_wait_ - commit_time);
-  const Duration queue = less_noise(met, elapsed, clients, grant);
+  const Duration over_noise = less_noise(met, elapsed, clients, grant);
+  weigh_load(elapsed);
+  const Duration queue = is_a_hiccup(over_noise) ? 0us : over_noise;
   smooth_queue_ += std::chrono::duration_cast<Duration>((queue - smooth_queue_) * weight);
   set_pace(commit_time, clients, grant);
   // The log has no room, or the repliers have none. Entries are otherwise a heartbeat apart at
   // most.
   const bool held_back = std::min(oldest, context_.now - began_) > 2 * context_.settings.heartbeat;
   set_window(queue, held_back, commit_time, clients, grant);
-  const bool light =
-      bytes_per_s_ < kIdleBytes && best_sends_per_s_ < context_.settings.bodies_per_s / 4.0;
-  shedding_.review({queued_, commit_time, smooth_queue_, light, detour_.on_trial(context_.now)},
+  shedding_.review({queued_, commit_time, smooth_queue_, light_, detour_.on_trial(context_.now)},
                    elapsed, grant);
   grant.commit_ms = std::min<Duration>(commit_time, 1s) / 1ms;
   most_used_ = 0;

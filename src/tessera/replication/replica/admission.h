@@ -25,10 +25,15 @@ class Admission {
   static constexpr double kGrowth = 1.08;
   // It is never less than this, which the slowest link carries in a heartbeat.
   static constexpr uint32_t kLeastBytes = 64 * kKiB;
+  // Nor less than that link carries during a sync of up to this long.
+  static constexpr Duration kLongestSync = 600ms;
+  static constexpr size_t kSlowestBytesPerMs = 2500;
   static constexpr uint32_t kMostBytes = 64 * kMiB;
   // Past this a longer wait costs more than thin clients' relays do.
   static constexpr Duration kLongestGap = 10ms;
   static constexpr Duration kMemory = 500ms;
+  // Under a light load, a short queue counts only once it has stood for this long.
+  static constexpr Duration kHiccup = 100ms;
 
   Admission(const peers::Context& context, const peers::Roster& roster);
 
@@ -48,6 +53,10 @@ class Admission {
   [[nodiscard]] Duration less_detour(Duration queue, wire::Grant& grant);
   [[nodiscard]] Duration less_noise(Duration queue, Duration elapsed, size_t clients,
                                     const wire::Grant& grant);
+  // For all clients together.
+  [[nodiscard]] size_t least_bytes() const;
+  void weigh_load(Duration elapsed);
+  [[nodiscard]] bool is_a_hiccup(Duration queue);
   void set_window(Duration queue, bool held_back, Duration commit_time, size_t clients,
                   wire::Grant& grant);
   void set_pace(Duration commit_time, size_t clients, wire::Grant& grant);
@@ -70,6 +79,8 @@ class Admission {
   double sends_per_s_ = 0;
   double best_sends_per_s_ = 0;  // Fading.
   double busy_part_ = 1;         // Of the clients: those that send a body after every gap.
+  bool light_ = !roster_.grant().busy;
+  double burst_s_ = 0;  // How far the load has run ahead of a light one.
   Duration smooth_queue_{};
   Duration noise_{};  // The queue that was left when clients sent next to nothing. It fades.
   Instant loaded_ = began_;
@@ -77,6 +88,8 @@ class Admission {
   uint32_t calm_quota_ = 0;           // From before the cuts.
   Instant queued_ = Instant::min();   // When the queue was last over its target.
   Instant stirred_ = Instant::min();  // When there last was one to speak of.
+  Instant unqueued_ = began_;         // When it was last within its target.
+  Instant shed_ = Instant::min();     // When a body last told of calls that were shed.
   Instant cut_ = Instant::min();
   Duration queue_at_cut_{};
   Duration pool_wait_{};

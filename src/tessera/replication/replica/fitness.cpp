@@ -62,7 +62,8 @@ void Fitness::check_crowding(consensus::Leader& leader) {
       ordered_ >= kBodiesToJudgeCrowding && 2 * sharing_.room_to_lead() < sharing_.room(best);
   crowded_periods_ = crowded ? crowded_periods_ + 1 : 0;
   if (crowded_periods_ < kCrowdedPeriodsToHandOver || !leader.fit_heir(best)) return;
-  if (context_.now < stays_until_) return;
+  // Its room takes over a second to grow back, and a queue that has gone is no reason to leave.
+  if (context_.now < stays_until_ || sharing_.leader_queued() < period_began_) return;
   crowded_periods_ = 0;
   if (!leader.hand_over(best)) return;
   TESSERA_MARK("leader is crowded");

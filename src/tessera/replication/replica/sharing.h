@@ -34,6 +34,8 @@ class Sharing {
   [[nodiscard]] double room(ReplicaId id) const { return room_[id]; }
   // The leader's, if only its network counted. A slow disk delays no ordering.
   [[nodiscard]] double room_to_lead() const { return room_to_lead_; }
+  // When that last shrank.
+  [[nodiscard]] Instant leader_queued() const { return leader_queued_; }
 
  private:
   void review_rooms(ReplicaSet able);
@@ -45,6 +47,7 @@ class Sharing {
   std::array<Duration, kMaxReplicas> longest_lag_{};  // In this period.
   std::array<double, kMaxReplicas> room_{};
   double room_to_lead_;
+  Instant leader_queued_ = Instant::min();
   double ease_ = 1;  // The followers' strain over the leader's.
 };
 

@@ -25,6 +25,7 @@ class Shedding {
   Shedding(const peers::Context& context, const peers::Roster& roster);
 
   void on_stall(Duration length) { excuse_ = std::max(excuse_, length); }
+  [[nodiscard]] Duration excuse() const { return excuse_; }
   void review(const Load& load, Duration elapsed, wire::Grant& grant);
 
  private:

@@ -65,12 +65,7 @@ wire::Status StatusSender::status() const {
 }
 
 Duration StatusSender::strain() const {
-  const ReplicaSet peers = roster_.all_alive() & context_.others();
-  Duration strain = from_.log.sync_time();
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (contains(peers, id)) strain += roster_.paths().queue_from(id) / std::popcount(peers);
-  }
-  return strain;
+  return from_.log.sync_time() + roster_.paths().mean_queue_from(roster_.all_alive());
 }
 
 // An entry normally names a body within half a round trip and one entry gap of its arrival.
