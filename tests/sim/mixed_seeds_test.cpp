@@ -25,6 +25,12 @@ TEST(MixedSeeds, PassWithAnUpgradeSpillsAndChangesOfHost) {
                      {.rollbacks = true, .upgrade = true, .host_changes = true, .spills = true});
 }
 
+TEST(MixedSeeds, PassWithVouchedMoves) { expect_mix_to_pass(1, 40, {.vouched_moves = true}); }
+
+TEST(MixedSeeds, PassWithVouchedMovesAndOldHostsThatStartAgain) {
+  expect_mix_to_pass(41, 80, {.rollbacks = true, .host_changes = true, .vouched_moves = true});
+}
+
 TEST(MixedSeeds, PassWithSpillsAndStepsOfTheClocks) {
   expect_mix_to_pass(1, 30, {.clocks = true, .spills = true});
 }

@@ -31,6 +31,10 @@ Nemesis::Nemesis(World& world, bool rollbacks, bool host_changes)
   if (host_changes) faults_.insert(faults_.end(), random_.one_of({0, 2}), &Nemesis::change_host);
 }
 
+void Nemesis::add_vouched_moves() {
+  faults_.insert(faults_.end(), faults_.size() / 4 + 1, &Nemesis::move_with_a_vouch);
+}
+
 void Nemesis::rage(Duration duration) {
   raging_ = std::make_shared<bool>();
   world_.oracle().watch_turning_points([this, raging = std::weak_ptr(raging_)](ReplicaId id) {
@@ -121,6 +125,26 @@ void Nemesis::spare_a_majority() {
   // The benchmarks' control has no way round a leader that is cut off from a client.
   if (world_.settings().spread != Spread::kLeader) return;
   for (size_t c = 0; c < world_.clients().size(); ++c) world_.fabric().mend_all_of(Clients::ip(c));
+}
+
+// A copy may wait for a machine that is gone, or for a replica that was wiped or left behind since.
+// No old host starts any more, so the operator can say that they are vacated.
+void Nemesis::see_moves_through() {
+  world_.heal();
+  for (int round = 0; round < 3; ++round) {
+    world_.run_for(1500ms);
+    if (world_.leader()) continue;
+    for (const ReplicaId id : good_disks()) {
+      Node& node = world_.node(id);
+      if (node.report().awaited == 0) continue;
+      if (round == 0 && node.report().moved && !node.proven()) {
+        node.vouch(Proof::kMoved);
+      } else if (round > 0) {
+        node.vouch_as_vacated();
+      }
+      node.start();
+    }
+  }
 }
 
 // Faults at random times seldom land in the few milliseconds after a vote or a change of members.
@@ -415,6 +439,16 @@ void Nemesis::return_in_a_lull(ReplicaId id, std::span<const ReplicaId> away,
   world_.revive(id);
   world_.run_for(random_.between(300ms, 1s));
   for (const ReplicaId other : holders) restart_later(other);
+}
+
+void Nemesis::move_with_a_vouch(ReplicaId id) {
+  Node& node = world_.node(id);
+  if (node.lost()) return;
+  world_.scheduler().trace(1, "r{} moves", id);
+  Node::Image left = node.move();
+  if (host_changes_) left_hosts_[id] = std::move(left);
+  node.vouch(Proof::kMoved);
+  restart_later(id);
 }
 
 void Nemesis::replace(ReplicaId id) {

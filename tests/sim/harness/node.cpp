@@ -364,6 +364,11 @@ void Node::vouch(Proof proof) {
   diverged_.clear();
 }
 
+void Node::vouch_as_vacated() {
+  vouch();
+  storage::remove_move_record(disk_, directory_options(), incarnation_);
+}
+
 void Node::pledge(uint8_t format) {
   tell([format](replica::Replica& replica) { replica.pledge(format); });
 }

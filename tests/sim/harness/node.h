@@ -56,6 +56,8 @@ class Node {
   void reboot();
   // Kills it, and gives its next start the operator's word.
   void vouch(Proof proof = Proof::kVouched);
+  // The same, with the word that no earlier host will start it.
+  void vouch_as_vacated();
   // Its files go to a new machine at the same address. Returns the one that they leave.
   Image move();
   // Gives it the release whose newest format this is, and restarts it if it ran another. The

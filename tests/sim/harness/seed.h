@@ -29,6 +29,8 @@ struct Hardship {
   bool recordings =
       false;  // All of the first seconds' datagrams come again, after all have restarted.
   bool from_format_3 = false;  // With `upgrade`, as older_format.
+  // Files move to new hosts with a vouch. With `host_changes`, the old hosts start again too.
+  bool vouched_moves = false;
 };
 
 // In which an upgrade begins. Even seeds take the previous release's, unless they are told not to.

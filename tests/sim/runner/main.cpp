@@ -29,6 +29,7 @@ struct Options {
   bool upgrade = false;
   bool from_format_3 = false;
   bool host_changes = false;
+  bool vouched_moves = false;
   bool spills = false;
   bool recordings = false;
   bool moves = false;
@@ -67,7 +68,8 @@ void work(const Options& options, Totals& totals) {
                           options.host_changes,
                           options.spills,
                           options.recordings,
-                          options.from_format_3};
+                          options.from_format_3,
+                          options.vouched_moves};
   for (uint64_t offset = totals.taken++; offset < options.count; offset = totals.taken++) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
@@ -123,6 +125,7 @@ int main(int argc, char** argv) {
   app.add_flag("--rollbacks", options.rollbacks, "Machines are rebooted, and rolled back");
   app.add_flag("--host-changes", options.host_changes, "Volumes return to hosts that they had left")
       ->needs("--rollbacks");
+  app.add_flag("--vouched-moves", options.vouched_moves, "Files go to new hosts, with a vouch");
   app.add_flag("--upgrade", options.upgrade, "Two releases are mixed, and the format is switched");
   app.add_flag("--from-format-3", options.from_format_3, "Even seeds too, as the odd ones do")
       ->needs("--upgrade");
