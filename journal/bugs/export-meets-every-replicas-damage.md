@@ -6,7 +6,15 @@ An outside tester (a model) found it, by following the manual. Its script was `d
 
 **Cause.** One replica reads a whole page of payloads, so each met its damage in turn. A read that meets damage leaves the replica [without a state](every-state-is-damaged.md) for some seconds.
 
-**Still open.** No fix in the code was tried. The manual now advises what the tester found to work: the CSV export, and then each payload by itself.
-A fix would let a read fail without ending the replica's life, and have the export ask for smaller pages.
+**Fix.** A page ends before a payload that is damaged on its replica. If that is its first, the replica refuses the read as if its disk were busy, and the client asks the next. So it works for the gateway and for clients of 0.3.0 too.
+The replica keeps its state, and reports the damage as its background pass would. It rejoins once a sound peer can spare it.
 
-**Test.** `scenarios.damaged_footholds.an_export_has_every_payload_if_each_replica_has_another_damaged` is expected to fail.
+| Rejected | Why |
+|---|---|
+| The command asks for smaller pages after a timeout | Each try would still cost replicas their states, and stop the sale |
+| Only end the page early | Three replicas could still lose their states within one timeout |
+| No read ever costs a replica its state | A single order's read is shed at its third refusal, where it now waits for another replica |
+
+A payload that is damaged on every replica makes the export fail as `shed`. A backup still fails, since it [copies one replica's files](every-state-is-damaged.md).
+
+**Tests.** `scenarios.damaged_footholds.an_export_has_every_payload_if_each_replica_has_another_damaged` and `damage_that_an_export_meets_is_mended`.

@@ -1,11 +1,12 @@
 """Beside damaged peers, no replica goes ahead of a state that nobody could give it again."""
 
+import json
 import os
 
 import scenario
-from machines import all_ready, sell, selling, start, stop
-from readiness_test import await_checkpoints, buy_with_payloads, damage_payload
-from scenario import PATIENCE_S, eventually, known_issue, promise, within
+from machines import all_ready, bring_up, sell, selling, start, stop
+from readiness_test import REJOINS, await_checkpoints, buy_with_payloads, damage_payload, payload
+from scenario import PATIENCE_S, eventually, promise, within
 
 FOOTHOLD = "ahead of its state"
 
@@ -72,11 +73,35 @@ def test_a_damaged_replica_that_is_behind_and_needed_goes_back_to_its_state():
     promise(fetches < 100, f"it began {fetches} snapshots")
 
 
-@known_issue
 def test_an_export_has_every_payload_if_each_replica_has_another_damaged():
-    cluster, _ = three_that_sell_from_damaged_states()
-    done = cluster("event", "export", "gala", "--json", "--timeout", "5s", check=False)
-    promise(done.returncode == 0, "no replica can read a page of payloads")
+    cluster, machines = three_that_sell_from_damaged_states()
+    lives = [machine.log().count("without its state") for machine in machines]
+    done = cluster("event", "export", "gala", "--json", "--timeout", "20s", check=False)
+    promise(done.returncode == 0, done)
+    shown = [json.loads(line).get("payload") for line in done.stdout.splitlines()]
+    promise([text for text in shown if text] == [payload(number) for number in range(3)], shown)
+    promise([machine.log().count("without its state") for machine in machines] == lives,
+            "the export cost a replica its state")
+    cluster("event", "pause", "gala")
+    cluster("event", "archive", "gala", "--yes", "--force", "--seen", done.stderr.split()[-1])
+
+
+def test_damage_that_an_export_meets_is_mended():
+    cluster, machines = selling(3)
+    buy_with_payloads(cluster, 2)
+    await_checkpoints(machines)
+    stop(*machines)
+    bring_up(*machines)
+    damaged = machines[0]
+    damage_payload(damaged, 1)
+
+    def an_export_meets_it():
+        lines = cluster("event", "export", "gala", "--json", "--timeout", "20s").stdout
+        promise(payload(0) in lines and payload(1) in lines, lines)
+        return "It will rejoin once" in damaged.log()
+    # Before the background pass begins.
+    promise(within(25, an_export_meets_it), "the damage goes unreported")
+    eventually(lambda: REJOINS in damaged.log() and all_ready(*machines), "its rejoining")
 
 
 scenario.main()

@@ -324,8 +324,8 @@ bool Database::purge() {
 
 std::optional<Bytes> Database::meta() const { return read_header(*db_).meta; }
 
-std::shared_ptr<const View> Database::view() {
-  return view_of({shared_from_this(), db_.get()}, volumes_->pin());
+std::shared_ptr<const View> Database::view(std::shared_ptr<FirstFailure> damage) {
+  return view_of({shared_from_this(), db_.get()}, volumes_->pin(), std::move(damage));
 }
 
 std::unique_ptr<const FrozenFiles> Database::freeze() {

@@ -39,7 +39,7 @@ class Database : public std::enable_shared_from_this<Database> {
   void commit(std::span<const Batch* const> batches, ByteView meta);
   bool purge();  // As in Backend.
   [[nodiscard]] std::optional<Bytes> meta() const;
-  [[nodiscard]] std::shared_ptr<const View> view();
+  [[nodiscard]] std::shared_ptr<const View> view(std::shared_ptr<FirstFailure> damage);
   [[nodiscard]] std::unique_ptr<const FrozenFiles> freeze();
 
  private:

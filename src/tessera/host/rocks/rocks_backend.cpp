@@ -236,7 +236,7 @@ class RocksBackend final : public Backend {
 
   void publish() {
     auto meta = database_->meta();
-    auto view = database_->view();
+    auto view = database_->view(damage_);
     std::shared_ptr<const Database> database = database_;
     const std::lock_guard lock(published_mutex_);
     meta_.swap(meta);

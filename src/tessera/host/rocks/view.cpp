@@ -61,8 +61,9 @@ class Cursor {
 
 class RocksView final : public View {
  public:
-  RocksView(std::shared_ptr<rocksdb::DB> db, Janitor::Pin volumes)
-      : db_(std::move(db)), volumes_(std::move(volumes)) {
+  RocksView(std::shared_ptr<rocksdb::DB> db, Janitor::Pin volumes,
+            std::shared_ptr<FirstFailure> damage)
+      : db_(std::move(db)), volumes_(std::move(volumes)), damage_(std::move(damage)) {
     options_.snapshot = db_->GetSnapshot();
   }
   ~RocksView() override { db_->ReleaseSnapshot(options_.snapshot); }
@@ -104,6 +105,10 @@ class RocksView final : public View {
       return going = visit(bytes_of(key.substr(start.size())), value);
     });
     visit_before(end);
+  }
+
+  void report(const Damaged& damage) const override {
+    damage_->guard([&] { throw damage; });
   }
 
   [[nodiscard]] std::shared_ptr<const View> in_key_order(
@@ -178,6 +183,7 @@ class RocksView final : public View {
 
   std::shared_ptr<rocksdb::DB> db_;
   Janitor::Pin volumes_;
+  std::shared_ptr<FirstFailure> damage_;
   rocksdb::ReadOptions options_;
   mutable std::once_flag dropped_read_;
   mutable std::vector<uint64_t> dropped_;
@@ -240,8 +246,9 @@ std::shared_ptr<const View> RocksView::in_key_order(
 
 }  // namespace
 
-std::shared_ptr<const View> view_of(std::shared_ptr<rocksdb::DB> db, Janitor::Pin volumes) {
-  return std::make_shared<RocksView>(std::move(db), std::move(volumes));
+std::shared_ptr<const View> view_of(std::shared_ptr<rocksdb::DB> db, Janitor::Pin volumes,
+                                    std::shared_ptr<FirstFailure> damage) {
+  return std::make_shared<RocksView>(std::move(db), std::move(volumes), std::move(damage));
 }
 
 void count_nothing() { rocksdb::SetPerfLevel(rocksdb::kDisable); }

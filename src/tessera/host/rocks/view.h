@@ -2,6 +2,7 @@
 
 #include <rocksdb/db.h>
 
+#include "tessera/host/rocks/first_failure.h"
 #include "tessera/host/rocks/janitor.h"
 #include "tessera/tickets/state/store.h"
 
@@ -11,8 +12,9 @@ namespace tessera::state {
 // list, but never used a dropped event again.
 constexpr Table kDroppedTable = 254;
 
-// What the database and its volumes hold now.
-std::shared_ptr<const View> view_of(std::shared_ptr<rocksdb::DB> db, Janitor::Pin volumes);
+// What the database and its volumes hold now. `damage` keeps what its readers report.
+std::shared_ptr<const View> view_of(std::shared_ptr<rocksdb::DB> db, Janitor::Pin volumes,
+                                    std::shared_ptr<FirstFailure> damage);
 
 // RocksDB counts every comparison for each thread, until that thread tells it not to.
 void count_nothing();

@@ -1,5 +1,6 @@
 #include "tessera/tickets/inventory/reads.h"
 
+#include "tessera/replication/wire/client_messages.h"
 #include "tessera/tickets/api/seen.h"
 #include "tessera/tickets/inventory/writes.h"
 
@@ -103,6 +104,35 @@ bool frees(ChangeKind kind) {
 
 Bytes fetch_payload(const state::View& view, api::EventId event, OrderNumber order) {
   return get_stored(view, payload_key(event, order), "a lost payload");
+}
+
+// An order whose payload an export has yet to fetch.
+struct Unread {
+  size_t place = 0;  // In its page.
+  uint64_t seen_before = 0;
+};
+
+// The page follows the order `after`. It ends before a payload that is damaged here: each replica
+// may have another one damaged, and then none could read the whole page.
+api::OrderPage with_payloads(api::OrderPage page, std::span<const Unread> unread,
+                             const state::View& view, api::EventId event, uint64_t after) {
+  auto next = unread.begin();
+  const state::Key first = payload_key(event, after + 1 + next->place);
+  try {
+    view.scan(state::Key::of_event(event, kPayloadTable), first.bytes().last(sizeof after),
+              [&](ByteView order, ByteView payload) {
+                if (state::number_in(order) != after + 1 + next->place) return false;
+                page.orders[next->place].payload = copy_of(payload);
+                return ++next != unread.end();
+              });
+    expect_intact(next == unread.end(), "a lost payload");
+  } catch (const state::Damaged& damage) {
+    view.report(damage);
+    if (next == unread.end()) return page;
+    page.orders.resize(next->place);
+    page.seen = next->seen_before;
+  }
+  return page;
 }
 
 }  // namespace
@@ -260,29 +290,23 @@ void Read::run(const api::ExportOrders& command) const {
       std::min(count, event_.numbering().count_through(Numbering::kOrders, command.after));
   const uint64_t last = std::min(count, after + std::min(command.limit, api::kMaxOrdersPerPage));
   api::OrderPage bare;
-  std::vector<size_t> to_fetch;
+  std::vector<Unread> to_fetch;
   api::Seen seen(command.seen);
   for (uint64_t id = after + 1; id <= last; ++id) {
     const bool shows_payload = command.with_payloads && state_.orders()[id].payload_size > 0;
-    if (shows_payload) to_fetch.push_back(bare.orders.size());
+    if (shows_payload) to_fetch.push_back({bare.orders.size(), seen.value()});
     const api::Order& order = bare.orders.emplace_back(describe_order(id));
     seen.add(order.id, order, order.payload_erased, shows_payload);
   }
   bare.seen = seen.value();
   if (to_fetch.empty()) return reply_.now(bare);
-  reply_.later([bare = std::move(bare), to_fetch = std::move(to_fetch), after, event = event_.id(),
-                view = event_.store().view()] {
-    api::OrderPage page = bare;
-    auto next = to_fetch.begin();
-    const state::Key first = payload_key(event, after + 1 + *next);
-    view->scan(state::Key::of_event(event, kPayloadTable), first.bytes().last(sizeof after),
-               [&](ByteView order, ByteView payload) {
-                 if (state::number_in(order) != after + 1 + *next) return false;
-                 page.orders[*next].payload = copy_of(payload);
-                 return ++next != to_fetch.end();
-               });
-    expect_intact(next == to_fetch.end(), "a lost payload");
-    return page;
+  reply_.sink.defer([stamp = reply_.stamp, bare = std::move(bare), to_fetch = std::move(to_fetch),
+                     after, event = event_.id(), view = event_.store().view()] {
+    api::OrderPage page = with_payloads(bare, to_fetch, *view, event, after);
+    if (!page.orders.empty()) return Answer{stamp, encode(api::Result{std::move(page)})};
+    // An empty page would be the end. This makes its client try other replicas.
+    const auto refusal = wire::ParcelAnswer::no_time_for(0);
+    return Answer{refusal.stamp, copy_of(refusal.result)};
   });
 }
 

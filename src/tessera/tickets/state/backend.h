@@ -37,8 +37,8 @@ class Backend {
 
   // Reads all of the newest durable checkpoint, and throws Damaged unless it is as it was written.
   virtual void verify() = 0;
-  // Whether an export or the background has come upon something that verify() will throw at once.
-  // It never waits.
+  // Whether an export, the background or a view's reader has come upon something that verify() will
+  // throw at once. It never waits.
   [[nodiscard]] virtual bool found_damage() const { return false; }
   // Throws what has stopped the work in the background, if anything has. It never waits.
   virtual void report_failure() const = 0;

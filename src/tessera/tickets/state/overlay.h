@@ -13,6 +13,7 @@ class Overlay final : public View {
 
   [[nodiscard]] std::optional<Bytes> get(const Key& key) const override;
   void scan(const Key& prefix, ByteView from, const Visitor& visit) const override;
+  void report(const Damaged& damage) const override { below_->report(damage); }
 
  private:
   std::shared_ptr<const View> below_;

@@ -32,6 +32,8 @@ class View {
   [[nodiscard]] virtual std::optional<Bytes> get(const Key& key) const = 0;
   // Visits in key order the keys that start with `prefix`, and whose suffix is at least `from`.
   virtual void scan(const Key& prefix, ByteView from, const Visitor& visit) const = 0;
+  // For a reader that has caught Damaged and goes on. Backend::found_damage then tells of it.
+  virtual void report(const Damaged& /*damage*/) const {}
 
   // The same contents, for one thread that reads these tables of many events. It is quickest if
   // the reads within each range ascend. A visitor must not read it, and it must not outlive this.
