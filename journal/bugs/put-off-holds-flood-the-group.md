@@ -13,6 +13,9 @@ An outside tester (a model) found it in the [fix for split clocks](two-clocks-ag
 | Say that the event is underway | No. All of its calls would wait, purchases too |
 | A new kind of answer | No. Clients of 0.3.0 could not read it |
 
-A hold may now wait up to a second beyond the doubt. A client or gateway of 0.3.0 still sends such a call again without a pause.
+A hold may now wait up to a second beyond the doubt.
 
-**Test.** `scenarios.put_off` and `service.TimeInDoubt.AnswersARetryAsTheFirstTime`.
+**Clients of 0.3.0** have the old router, so only a replica can slow them. It now holds its answer to a `Locate` back for 100 ms, if that asks about an event whose sale is in doubt. Such a client's other calls to that event, purchases too, wait up to that long.
+Holding the put-off answer itself back was rejected: today's clients would keep those calls open, and their other calls would wait for room.
+
+**Test.** `scenarios.put_off`, `scenarios.previous_hosts.its_client_pauses_before_it_repeats_a_hold_that_was_put_off` and `service.TimeInDoubt.AnswersARetryAsTheFirstTime`.

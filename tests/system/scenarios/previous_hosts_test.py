@@ -125,7 +125,6 @@ def test_it_keeps_the_proof_after_the_previous_release_has_trimmed_its_log():
     go_back_and_forth_in_format_3(fill_the_log)
 
 
-@known_issue
 def test_its_client_pauses_before_it_repeats_a_hold_that_was_put_off():
     cluster, machines = closing_soon()
     raise_a_doubt(cluster, machines)

@@ -57,11 +57,14 @@ void Custody::pass_time(const EntryStart& entry) {
 }
 
 bool Custody::turns_on_the_time(const Request& request, UnixMs time) const {
-  const inventory::Event* event = holdings_.tenants.seats_of(request.scope);
-  if (event == nullptr || !is_one_of<api::HoldSeats, api::HoldBest, api::HoldStanding,
-                                     api::ReadAvailability, api::Archive>(request.command)) {
-    return false;
-  }
+  return is_one_of<api::HoldSeats, api::HoldBest, api::HoldStanding, api::ReadAvailability,
+                   api::Archive>(request.command) &&
+         sale_is_in_doubt(request.scope, time);
+}
+
+bool Custody::sale_is_in_doubt(api::EventId id, UnixMs time) const {
+  const inventory::Event* event = holdings_.tenants.seats_of(id);
+  if (event == nullptr) return false;
   const inventory::EventState& state = event->state();
   const auto changes = [&](UnixMs opens_at, UnixMs closes_at) {
     return state.sale_at(time, opens_at, closes_at) !=
@@ -249,7 +252,13 @@ void Custody::read_placement(const Request& request, Stamp stamp, AnswerSink& si
   if (const Status status = admit(command, request); status != Status::kOk || !command) {
     return answer(status);
   }
-  if (const auto* wanted = std::get_if<api::Locate>(&*command)) return answer(locate(*wanted));
+  if (const auto* wanted = std::get_if<api::Locate>(&*command)) {
+    const auto in_doubt = [&](api::EventId event) { return sale_is_in_doubt(event, stamp.time); };
+    // A client of 0.3.0 asks this when a call is put off, and at the answer sends that call again.
+    if (doubt_ms_ > 0 && std::ranges::any_of(wanted->events, in_doubt))
+      return sink.answer_slowly(stamp, encode(locate(*wanted)));
+    return answer(locate(*wanted));
+  }
   const auto* group = std::get_if<api::ReadGroup>(&*command);
   if (group == nullptr) return answer(placement(request.scope));
   if (!group->arrivals_after) return answer(info());

@@ -174,6 +174,7 @@ class Custody {
   // Whether it asks if a sale is open that opens or closes within the entry's doubt about the time.
   // Its client is then told that the event is here, and so asks again.
   [[nodiscard]] bool turns_on_the_time(const Request& request, UnixMs time) const;
+  [[nodiscard]] bool sale_is_in_doubt(api::EventId id, UnixMs time) const;
   // Log time has stepped back.
   void rewind(uint64_t ms, UnixMs now);
   [[nodiscard]] bool sells(const Residence& known) const {
