@@ -36,6 +36,7 @@ It must give B the seat in the first run, so it does in the second.
 |---|---|
 | Age holds only while some client is heard | No. In a quiet sale abandoned seats would never come back |
 | Have the holder's client send signs of life | No. Their absence looks the same in both runs, and the command line exits after a hold |
+| Have gateways send signs of life, and stand still while none is heard | Not built. It would tell the runs apart where all gateways are cut off, since a gateway stays when A walks away. But it is a new message, and does nothing for other clients, or for a cut between the shop and its gateway |
 | Let a late purchase say since when it has been trying | No. B may have the seat by then, and the feed has said `expired` |
 
 **Test.** `sim.Seeds/HoldTime.StandsStillInAHangOfAnyLengthWhateverIsAskedMeanwhile`, `StandsStillInAHangThatANewLeaderEnds`, `PassesInAHangOfJustUnder5s` and `PassesInFullWhileNoCommitTakes5s`. `PassesWhileNoClientCanReachAGroupThatCommits` shows what is left.

@@ -6,7 +6,7 @@ from datetime import datetime
 
 import scenario
 from rig import Cluster, addresses, settings, tessera
-from scenario import eventually, promise, within
+from scenario import PATIENCE_S, eventually, promise, within
 
 STANDS_STILL = "Group 1 was restored, and its holds stand still"
 
@@ -72,6 +72,37 @@ def test_an_idle_standby_of_format_4_ages_no_hold():
         return deadline() > before + 5
 
     promise(within(20, gains_an_idle_time), "the hold ages")
+
+
+def expect_a_watched_standby_to_age_no_hold(log_format):
+    cluster, hold = restore_with_a_hold(600, "--log-format", log_format)
+    web = cluster.gateway()
+
+    def read(what):
+        answers = []
+        eventually(lambda: answers.append(web("GET", f"/v1/events/gala/{what}"))
+                   or answers[-1][0] == 200, what)
+        return answers[-1][1]
+
+    def time_left():
+        answer = read(f"holds/{hold}")
+        end, now = (datetime.fromisoformat(answer[name]) for name in ("expires_at", "time"))
+        return (end - now).total_seconds()
+
+    before, cursor, began = time_left(), read("seat-map")["cursor"], time.monotonic()
+    promise(not within(3, lambda: time_left() != before), "the hold ages")
+    changes = read(f"changes?after={cursor}")["changes"]
+    promise(len(changes) <= time.monotonic() - began + 2, f"the feed has {len(changes)} changes")
+    cluster.sell("play", 2)
+    promise(within(PATIENCE_S, lambda: time_left() < before - 1), "a write does not start it")
+
+
+def test_a_standby_of_format_3_that_is_read_all_the_time_ages_no_hold():
+    expect_a_watched_standby_to_age_no_hold(3)
+
+
+def test_a_standby_of_format_4_that_is_read_all_the_time_ages_no_hold():
+    expect_a_watched_standby_to_age_no_hold(4)
 
 
 scenario.main()

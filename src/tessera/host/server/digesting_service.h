@@ -31,6 +31,7 @@ class DigestingService final : public Service {
   }
   Checksum sample_state() override { return service_->sample_state(); }
   bool awaits_time() override { return service_->awaits_time(); }
+  bool wants_steps() override { return service_->wants_steps(); }
   bool take_erasures() override { return service_->take_erasures(); }
 
   // The rest are called between entries.

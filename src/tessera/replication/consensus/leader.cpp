@@ -36,12 +36,15 @@ Leader::Leader(Parts& parts, Duration voting_took, std::vector<Ballot> ballots)
   no_op_ = propose({});
 }
 
-Index Leader::propose(wire::Entry entry) {
+Index Leader::propose(wire::Entry entry, bool keeps_time) {
   follow_clocks_back();
   const RaftLog& log = parts_.log;
   const peers::Reading now =
       parts_.roster.time().value_or(peers::Reading{log.last_time(), log.last_doubt_ms()});
   entry.time = std::max(log.last_time(), now.time);
+  if (keeps_time && entry.time < log.last_time() + kTellTimeMs) entry.time = log.last_time();
+  // Each election would otherwise split the gap that this outage is to leave in the log.
+  if (lacks_a_state()) entry.time = log.last_time();
   const UnixMs latest = std::max(entry.time, now.time + now.doubt_ms);
   entry.doubt_ms = static_cast<uint32_t>(std::min<UnixMs>(latest - entry.time, UINT32_MAX));
   return append(std::move(entry));
@@ -86,7 +89,8 @@ Index Leader::append(wire::Entry entry) {
   // The log had gone by the earliest clock, so it may now leap to a later one.
   const bool settles = entry.time > log.last_time() &&
                        log.last_doubt_ms() > uint64_t{entry.doubt_ms} + kDoubtJitterMs;
-  if ((ends_outage || settles || entry.time > log.last_time() + peers::kMostClockGapMs) &&
+  const uint64_t most_gap_ms = parts_.context.wants_steps ? 0 : peers::kMostClockGapMs;
+  if ((ends_outage || settles || entry.time > log.last_time() + most_gap_ms) &&
       log.last_time() != parts_.context.unmarked_gap_from && !TESSERA_PLANTED("gap_unmarked")) {
     entry.rules |= wire::Entry::kStepped;
   }
@@ -104,6 +108,12 @@ Index Leader::append(wire::Entry entry) {
 std::optional<UnixMs> Leader::time() const {
   const std::optional<peers::Reading> now = parts_.roster.time();
   return now ? std::optional(now->time) : std::nullopt;
+}
+
+bool Leader::lacks_a_state() const {
+  const peers::Roster& roster = parts_.roster;
+  return parts_.context.hollow &&
+         (roster.whole() & roster.all_alive() & parts_.context.others()) == 0;
 }
 
 bool Leader::under_way() const {

@@ -17,6 +17,8 @@ class Leader {
   [[nodiscard]] std::optional<UnixMs> time() const;
   // Whether entries have waited so long for a commit that it should order no more.
   [[nodiscard]] bool stalled() const { return watch_.stalled(parts_.context.now, commit_time_); }
+  // Whether it and all that it hears are hollow. Nobody could pay then, so no entry may age holds.
+  [[nodiscard]] bool lacks_a_state() const;
   // How many more bytes of bodies it should order. While the quorum needs a hollow replica, whose
   // log takes them slowly, the rest wait in the pool, where new ones can pass those long given up.
   [[nodiscard]] uint64_t quorum_room() const;
@@ -25,8 +27,8 @@ class Leader {
   [[nodiscard]] bool under_way() const;
   // How long the last commit took, or the next has taken so far if that is longer.
   [[nodiscard]] Duration commit_time() const;
-  // Fills in the term and the time.
-  Index propose(wire::Entry entry);
+  // Fills in the term and the time. If it `keeps_time`, it has the last entry's for up to a second.
+  Index propose(wire::Entry entry, bool keeps_time = false);
   // Proposes an entry that only tells the time, if the log would otherwise go a second without one.
   void tell_time();
   // The place is emptied once a quorum of the others has been heard anew, if that is soon.

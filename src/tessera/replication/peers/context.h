@@ -52,6 +52,7 @@ struct Context {
   bool catching_up = false;                 // Written by transfers alone.
   bool hollow = false;       // Its log starts past its state. Written by the applier alone.
   bool awaits_time = false;  // As the service last said. Written by the applier alone.
+  bool wants_steps = false;  // The same.
   // Its log waits for a disk that keeps writing, and that it has no cause to think slower than the
   // others. Written by the applier alone.
   bool at_disks_pace = false;

@@ -55,6 +55,8 @@ class Service {
   virtual Checksum sample_state() = 0;
   // Asked between entries. While it is true, one comes at least every second, even with no request.
   virtual bool awaits_time() { return false; }
+  // Asked between entries too. While it is true, each entry that has a later time has `stepped`.
+  virtual bool wants_steps() { return false; }
   // Asked every few seconds. True if the log may hold payloads that the state has erased, unless
   // that was said already since they were logged.
   virtual bool take_erasures() { return false; }

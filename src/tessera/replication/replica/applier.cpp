@@ -59,11 +59,13 @@ class Applier::Batch final : public Job {
       applied_.push_back(replies::apply_entry(service, entry, answered_here));
     }
     awaits_time_ = service.awaits_time();
+    wants_steps_ = service.wants_steps();
     return false;
   }
   void fetch() override {}
   void finish() override {
     applier_.context_.awaits_time = awaits_time_;
+    applier_.context_.wants_steps = wants_steps_;
     applier_.on_applied(std::move(applied_));
   }
 
@@ -72,6 +74,7 @@ class Applier::Batch final : public Job {
   std::vector<std::pair<consensus::EntryPtr, uint64_t>> work_;
   std::vector<replies::AppliedEntry> applied_;
   bool awaits_time_ = false;
+  bool wants_steps_ = false;
 };
 
 Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Post& post,
@@ -105,6 +108,7 @@ void Applier::on_state_loaded() {
 
 void Applier::notice_hollow() {
   context_.hollow = applied_ < log_.base();
+  if (context_.hollow) context_.wants_steps = false;  // The service would never take it back.
   if (context_.hollow && !hollow_budget_) hollow_budget_.emplace(context_, log_, keeping_, disk_);
   if (context_.hollow || !hollow_budget_) return;
   TESSERA_MARK("hollow no more");

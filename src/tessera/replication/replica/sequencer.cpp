@@ -10,6 +10,14 @@ namespace {
 // less, or a few entries would span segments, and each segment costs a sync.
 constexpr size_t kEntryBytes = kMiB;
 
+bool has_only_reads(const bodies::Body& body) {
+  wire::CoreReader reader(body.content.core(), body.ref.origin.from_operator);
+  for (Request request; reader.next(request);) {
+    if (request.kind != RequestKind::kRead) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Sequencer::Sequencer(peers::Context& context, peers::Roster& roster, peers::Post& post,
@@ -62,10 +70,14 @@ void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier, uint64_t
   const size_t most = consensus::bodies_per_entry(post_);
   const uint64_t enough =
       std::min({kEntryBytes, context_.settings.log_bytes / 64, leader.quorum_room(), room});
+  // A step shows in what reads return. So a reader that goes on until nothing is new would never
+  // end, if each read were one.
+  bool keeps_time = context_.wants_steps;
   for (size_t bytes = 0; entry.bodies.size() < most && bytes < enough;) {
     const bodies::BodyPtr body = pool_.take_to_order();
     if (!body) break;
     entry.bodies.push_back(body->ref);
+    keeps_time = keeps_time && has_only_reads(*body);
     bytes += body->ref.shape.size() + sizeof *body;  // Memory can be what the quorum lacks.
     room -= std::min<uint64_t>(room, body->ref.shape.size());
     admission_.on_ordered(*body);
@@ -75,7 +87,7 @@ void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier, uint64_t
     }
   }
   const size_t count = entry.bodies.size();
-  repliers_.assign(replier, leader.propose(std::move(entry)), count);
+  repliers_.assign(replier, leader.propose(std::move(entry), keeps_time), count);
 }
 
 void Sequencer::note_clocks() {
@@ -93,6 +105,7 @@ void Sequencer::poll(consensus::Leader& leader, size_t clients,
   if (issued_.busy && between_entries()) context_.wake_at(next_cut_);
   if (!leader.takes_entries() || (context_.in_doubt && roster_.repliers() == 0)) return;
   if (leader.stalled()) return TESSERA_MARK("ordering waits for a commit");
+  if (leader.lacks_a_state()) return;
   // Time passes for the service only while a request could be ordered too.
   if (context_.awaits_time && !between_entries() && roster_.quorum_alive() && room() > 0)
     leader.tell_time();

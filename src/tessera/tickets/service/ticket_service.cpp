@@ -133,6 +133,8 @@ Checksum TicketService::sample_state() {
 
 bool TicketService::awaits_time() { return parts_->group.ages_holds(); }
 
+bool TicketService::wants_steps() { return parts_->group.needs_gaps_returned(); }
+
 bool TicketService::take_erasures() {
   Parts& parts = *parts_;
   parts.store.tidy();

@@ -40,6 +40,7 @@ class TicketService final : public Service {
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override;
   Checksum sample_state() override;
   bool awaits_time() override;
+  bool wants_steps() override;
   bool take_erasures() override;
 
   // Call between entries, once the last job has returned. The job makes the state as of now

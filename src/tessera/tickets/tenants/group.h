@@ -45,9 +45,12 @@ class Group {
   // Comes before advance if the time since the last entry is to age no hold. It moves the live
   // holds forward, and returns by how much.
   uint64_t skip_to(UnixMs now);
-  // Whether entries are needed just to expire holds. A spare of an earlier format asks for none
-  // either, so the gaps between its reads age no hold.
+  // Whether entries are needed just to expire holds.
   [[nodiscard]] bool ages_holds() { return !own_.spare && tenants_.has_live_holds(); }
+  // A spare of an earlier format ages its holds, unless skip_to comes before each advance.
+  [[nodiscard]] bool needs_gaps_returned() {
+    return own_.spare && !stands_still() && tenants_.has_live_holds();
+  }
   // The last time, for a state that did not keep it. Any other ignores this.
   void assume_time(UnixMs time) { own_.time = own_.time.value_or(time); }
 
