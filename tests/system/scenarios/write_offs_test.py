@@ -97,14 +97,97 @@ def test_a_waiting_group_that_the_previous_release_enrolled_is_written_off_after
         "status", file=listed, check=False)["groups"]][1:] in (["closed"], ["retired"]), "its end")
 
 
-@known_issue
 def test_so_is_one_whose_machines_are_gone():
     cluster = enrol_a_waiting_group()
+    listed = shutil.copy(cluster.file, cluster.folder / "listed.toml")
+    cluster.stop((1, 0))
+    forget(cluster, 1)
+    done = cluster("group", "retire", 1, check=False)
+    promise(done.returncode == 1 and "upgrade finish" in done.stderr, done)
+    done = cluster("upgrade", "finish", check=False)
+    promise(done.returncode == 1 and "group retire 1" in done.stderr, done)
+    done = cluster("group", "retire", 1, check=False)
+    promise(done.returncode == 0, done)
+    cluster("upgrade", "finish")
+    cluster("backup", "saved")
+    cluster.start(1, 0, file=listed)
+    eventually(lambda: [group["state"] for group in cluster.json(
+        "status", file=listed, check=False)["groups"]][1:] in (["closed"], ["retired"]), "its end")
+
+
+def try_to_move_an_event_there(cluster):
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 0)
+    done = cluster("event", "move", "gala", "--to", 1, check=False)
+    assert done.returncode == 2 and "undone" in done.stderr, done
+
+
+def test_so_is_one_to_which_group_0_has_tried_to_move_an_event():
+    cluster = enrol_a_waiting_group()
+    try_to_move_an_event_there(cluster)
+    cluster.stop((1, 0))
+    cluster.start(1, 0, file=deaf_file(cluster))
+    eventually(lambda: states(cluster) == ["open", "waiting"], "its upgrade")
+    cluster("upgrade", "finish")
+    done = cluster("group", "retire", 1, check=False)
+    promise(done.returncode == 0 and "written off" in done.stdout, done)
+    cluster("backup", "saved")
+
+
+@known_issue
+def test_so_is_one_that_is_gone_after_such_a_try():
+    cluster = enrol_a_waiting_group()
+    try_to_move_an_event_there(cluster)
     cluster.stop((1, 0))
     forget(cluster, 1)
     cluster("upgrade", "finish", check=False)
     done = cluster("group", "retire", 1, check=False)
     promise(done.returncode == 0, done)
+
+
+def switched_by_the_previous_release_while_cut_off():
+    """Group 2 then looks like one that waits, but would take events and sell them."""
+    cluster = Cluster.init(groups=3, replicas=1, flags=("--log-format", 3), balance="off")
+    for group in range(3):
+        cluster.start(group, 0, file=deaf_file(cluster) if group == 2 else None, program=OLD)
+    eventually(lambda: states(cluster) == ["open"] * 3, "the groups")
+    cluster("upgrade", "finish", program=OLD)
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    listed = shutil.copy(cluster.file, cluster.folder / "listed.toml")
+    cluster.stop((0, 0), (1, 0))
+    for group in range(2):
+        cluster.start(group, 0, file=listed)
+    eventually(lambda: states(cluster) == ["open"] * 3, "their upgrade")
+    return cluster, listed
+
+
+def switch_and_write_off_without_it(cluster):
+    forget(cluster, 2)
+    done = cluster("upgrade", "finish", check=False)
+    assert done.returncode == 1 and "group retire 2" in done.stderr, done
+    return cluster("group", "retire", 2, "--accept-loss", check=False)
+
+
+def test_one_that_only_looks_the_same_gets_no_event_after_its_write_off():
+    cluster, listed = switched_by_the_previous_release_while_cut_off()
+    done = switch_and_write_off_without_it(cluster)
+    promise(done.returncode == 0, done)
+    cluster.stop((2, 0))
+    cluster.start(2, 0, file=cluster.folder / "deaf.toml")
+    eventually(lambda: [group["state"] for group in cluster.json(
+        "status", file=listed, check=False)["groups"]] == ["open"] * 3, "its upgrade")
+    cluster("upgrade", "finish", file=listed)
+    for words in (("move", "gala", "--to", 2), ("create", "play", "--grid", "1x1x5", "--group", 2)):
+        done = cluster("event", *words, file=listed, check=False)
+        promise(done.returncode != 0, done)
+    promise(cluster.json("event", "where", "gala")["group"] == 1, "the event has moved there")
+    cluster("backup", "saved")
+
+
+def test_one_that_only_looks_the_same_is_not_written_off_with_an_event():
+    cluster, _ = switched_by_the_previous_release_while_cut_off()
+    cluster("event", "move", "gala", "--to", 2)
+    done = switch_and_write_off_without_it(cluster)
+    promise(done.returncode == 1 and "may have events" in done.stderr, done)
 
 
 def test_an_empty_group_that_was_switched_while_cut_off_is_not_written_off():

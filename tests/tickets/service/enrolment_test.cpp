@@ -116,6 +116,29 @@ TEST_F(Enrolment, AnOperatorsNoteIsUndoneOnlyForAGroupThatWaitsAndNeverCame) {
   EXPECT_EQ(heir.take(moves::Enlist{1}), refused_);
 }
 
+TEST_F(Enrolment, ASilentGroupIsWrittenOffOnlyIfItCanNeverGetAnEvent) {
+  GroupLog heir(0, 4);
+  for (const GroupId group : {1, 2, 3, 4})
+    ASSERT_EQ(heir.ask(api::NoteGroups{group, 5, true}), ok_);
+  api::MoveStep enlist = letter_with(moves::Enlist{2}, 4);
+  enlist.groups = {{2, {"a:1"}}};
+  ASSERT_EQ(heir.ask(enlist), taken_);
+  const auto write_off = [&](GroupId group) {
+    return heir.ask(api::WriteOffGroup{.group = group, .is_stranded = true});
+  };
+  EXPECT_EQ(write_off(1), invalid_);
+  heir.format = 5;
+  ASSERT_EQ(heir.ask(api::NoteGroups{3, 5, true}), ok_);
+  ASSERT_TRUE(std::holds_alternative<api::EventEntry>(
+      heir.ask(api::ReserveEvent{.name = "gala", .group = 4, .group_count = 5})));
+  heir.restart();
+  for (const GroupId group : {2, 3, 4})
+    EXPECT_EQ(write_off(group), api::Result{api::Status::kNameTaken}) << group;
+  EXPECT_EQ(write_off(1), ok_);
+  EXPECT_EQ(heir.ask(api::WriteOffGroup{.group = 2, .says_it_waits = true, .has_closed = true}),
+            ok_);
+}
+
 TEST_F(Enrolment, AGroupOfFormat3AppliesAsBeforeButAnswersOnlyWithItsReceipt) {
   GroupLog log(1, 3);
   GroupLog earlier(1, 3);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "tessera/compat/client/stranded_groups.h"
 #include "tessera/host/client/roster.h"
 
 namespace tessera::client {
@@ -147,10 +148,18 @@ void send_parts(Client& client, const Inquest& inquest) {
   for (const api::WriteOffGroup& part : inquest.parts) send_write_off(client, api::kHeir, part);
 }
 
+api::Roster require_all_but_the_stranded(Client& client, const config::Cluster& file) {
+  api::Roster roster = read_roster(client);
+  for (size_t group = file.groups.size(); group < roster.count; ++group) {
+    if (!is_stranded(client, file, roster, group)) return require_every_group(client, file);
+  }
+  return roster;
+}
+
 }  // namespace
 
-std::vector<GroupId> enrol_older_groups(Client& client, const config::Cluster& file) {
-  const api::Roster roster = require_every_group(client, file);
+Enrolled enrol_older_groups(Client& client, const config::Cluster& file) {
+  const api::Roster roster = require_all_but_the_stranded(client, file);
   const auto listed = static_cast<GroupId>(file.groups.size());
   const auto unaccounted = [](GroupId group) {
     return std::runtime_error(fmt::format(
@@ -158,8 +167,14 @@ std::vector<GroupId> enrol_older_groups(Client& client, const config::Cluster& f
         "has that group, write it off: tessera group retire {0}",
         group));
   };
-  std::vector<GroupId> live;
-  for (GroupId group = 0; group < listed; ++group) {
+  const GroupId count = std::max(listed, roster.count);
+  Enrolled enrolled;
+  for (GroupId group = 0; group < count; ++group) {
+    // It can be written off only once the others have switched.
+    if (group >= listed || is_stranded(client, file, roster, group)) {
+      enrolled.stranded = group;
+      continue;
+    }
     if (file.groups[group].retired && std::ranges::count(roster.closed, group) == 0)
       throw unaccounted(group);
     if (file.groups[group].retired || roster.is_gone(group)) continue;
@@ -172,8 +187,8 @@ std::vector<GroupId> enrol_older_groups(Client& client, const config::Cluster& f
           "retire {0}",
           group));
     }
-    if (info->roster.count > listed) throw unaccounted(listed);
-    live.push_back(group);
+    if (info->roster.count > count) throw unaccounted(count);
+    enrolled.live.push_back(group);
     // It asks group 0 itself, and until then it must stay possible to write it off.
     if (state == api::GroupState::kWaiting) continue;
     const api::NoteGroups note{group, listed, info->state < api::GroupState::kClosed};
@@ -181,8 +196,14 @@ std::vector<GroupId> enrol_older_groups(Client& client, const config::Cluster& f
       throw std::runtime_error("group 0 does not answer. Repeat the command");
   }
   // If one was written off meanwhile, its note has counted as its return.
-  require_none_returned(require_every_group(client, file));
-  return live;
+  require_none_returned(require_all_but_the_stranded(client, file));
+  return enrolled;
+}
+
+bool has_had_events(Client& client, const config::Cluster& file, const api::Roster& roster,
+                    GroupId absent) {
+  return std::ranges::any_of(inquire(client, file, roster, absent).parts,
+                             [](const api::WriteOffGroup& part) { return !part.traces.empty(); });
 }
 
 void require_none_returned(const api::Roster& roster) {

@@ -6,9 +6,18 @@
 
 namespace tessera::client {
 
+struct Enrolled {
+  std::vector<GroupId> live;        // They are to switch.
+  std::optional<GroupId> stranded;  // The last such, as in stranded_groups.h.
+};
+
 // Has group 0 record each group that sells, so that none can be written off from now on. It must
-// come before any group leaves format 3, and returns those that are to switch.
-std::vector<GroupId> enrol_older_groups(Client& client, const config::Cluster& file);
+// come before any group leaves format 3, and again between group 0's switch and any other's.
+Enrolled enrol_older_groups(Client& client, const config::Cluster& file);
+
+// Whether the trail of any event leads through the absent group. It needs every group that has run.
+bool has_had_events(Client& client, const config::Cluster& file, const api::Roster& roster,
+                    GroupId absent);
 
 // As `write_off`, for a group that may have begun in format 3. It needs every group that has run,
 // and throws if `absent` may have a live event. With `accept_loss` such events are archived

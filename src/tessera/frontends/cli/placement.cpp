@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "tessera/compat/client/stranded_groups.h"
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/replacements.h"
 #include "tessera/frontends/cli/sale_session.h"
@@ -253,6 +254,9 @@ void retire(const GroupFlags& flags) {
   // One that was written off may have come back, taken events in, and gone again.
   const bool written_off = std::ranges::count(roster.written_off, flags.group) > 0;
   if (!marked || written_off || std::ranges::count(roster.closed, flags.group) == 0) {
+    if (flags.group <= before.groups.size() &&
+        client::is_stranded(session.client(), before, roster, flags.group))
+      return write_off(flags, session);
     // Release 0.3.0's `upgrade finish` recorded groups as begun that still waited.
     const bool has_run = !written_off && std::ranges::count(roster.begun, flags.group) > 0 &&
                          (!listed || marked ||

@@ -17,7 +17,7 @@ void finish_upgrade(const ClusterFlags& flags) {
       client::load_options(flags.file, KeyKind::kOperator, flags.key_folder());
   client::Client staff(options);
   admin::Client replicas(options.cluster, options.keys);
-  std::vector<GroupId> groups = client::enrol_older_groups(staff, options.cluster);
+  std::vector<GroupId> groups = client::enrol_older_groups(staff, options.cluster).live;
   std::erase_if(groups, [&](GroupId group) {
     return admin::format_of(replicas, group, kSwitchPatience) == kLogFormat;
   });
@@ -33,14 +33,28 @@ void finish_upgrade(const ClusterFlags& flags) {
                     "`tessera replace` for a machine that is gone",
                     fmt::join(obstacles, "\n  ")));
   }
-  // Group 0 is first, so a group that is added meanwhile begins in the new format.
-  for (const GroupId group : groups) {
+  const auto switch_group = [&](GroupId group) {
     admin::switch_format(replicas, group, kSwitchPatience);
     fmt::print("Group {} has switched to format {}.\n", group, kLogFormat);
     std::fflush(stdout);
+  };
+  // Group 0 is first, so a group that is added meanwhile begins in the new format.
+  if (std::erase(groups, api::kHeir) > 0) switch_group(api::kHeir);
+  for (const GroupId group : client::enrol_older_groups(staff, options.cluster).live) {
+    if (std::ranges::count(groups, group) > 0) switch_group(group);
   }
   // One that was added just before has the old format, and makes this fail.
-  client::enrol_older_groups(staff, options.cluster);
+  const client::Enrolled last = client::enrol_older_groups(staff, options.cluster);
+  if (last.stranded) {
+    throw std::runtime_error(fmt::format(
+        "group {0} does not answer, and has never reached group 0. The others run format {1}. "
+        "Start it and repeat the command, or if it is not there: tessera group retire {0}",
+        *last.stranded, kLogFormat));
+  }
+  for (const GroupId group : last.live) {
+    if (admin::format_of(replicas, group, kSwitchPatience) != kLogFormat)
+      throw std::runtime_error(fmt::format("group {} was away. Repeat the command", group));
+  }
   fmt::print("The upgrade is finished: every group runs format {}.\n", kLogFormat);
 }
 

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "tessera/compat/client/older_groups.h"
+#include "tessera/compat/client/stranded_groups.h"
 #include "tessera/replication/wire/request.h"
 
 namespace tessera::client {
@@ -89,6 +90,10 @@ bool send_write_off(Client& client, GroupId to, const api::WriteOffGroup& comman
 
 size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bool accept_loss) {
   const api::Roster roster = read_roster(client);
+  if (is_stranded(client, file, roster, absent)) {
+    write_off_stranded(client, file, roster, absent);
+    return 0;
+  }
   for (const GroupId group : roster.begun) {
     if ((group < file.groups.size() && !file.groups[group].retired) || roster.is_gone(group))
       continue;
@@ -98,11 +103,8 @@ size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bo
   const bool is_known = absent < std::max<size_t>(roster.count, file.groups.size());
   if (std::ranges::count(roster.begun, absent) > 0 && !roster.is_gone(absent) &&
       state_of(client, absent, kBriefTimeout) == api::GroupState::kWaiting) {
-    if (send_write_off(client, api::kHeir, {.group = absent, .says_it_waits = true})) return 0;
-    throw std::runtime_error(
-        fmt::format("an earlier `upgrade finish` has enrolled group {}, and only format 5 can undo "
-                    "that. Run this release's `tessera upgrade finish`, and repeat the command",
-                    absent));
+    write_off_enrolled(client, absent);
+    return 0;
   }
   if (is_known && !roster.is_gone(absent)) {
     // It has never sold if group 0's record or its own word says that it waits to be accepted.

@@ -145,7 +145,14 @@ struct WriteOffGroup {
   bool only_if_it_waits = false;
   // The group has just said so. Then it may count as begun, if only a NoteGroups has made it so.
   bool says_it_waits = false;
+  // It has said that, and that it has closed. So it never sells, even if it has been accepted.
+  bool has_closed = false;
+  // It may count as begun in the same way, unless a NoteGroups has come since kNotesKeptFormat or
+  // an event is placed there. compat/client/stranded_groups.h has what the sender must check.
+  bool is_stranded = false;
 };
+// From this log format on, group 0 records for which groups a NoteGroups has come.
+constexpr uint8_t kNotesKeptFormat = 5;
 
 // To group 0: for some seconds, place no new event in these. Gives Status::kOk.
 struct AvoidGroups {

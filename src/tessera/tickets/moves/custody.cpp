@@ -196,7 +196,10 @@ Result Custody::run(const api::ClaimGroup& command, Stamp /*stamp*/) {
 
 Result Custody::run(const api::NoteGroups& command, Stamp /*stamp*/) {
   if (group_ != api::kHeir) return Status::kInvalid;
-  return holdings_.catalogue.run(command);
+  const Status status = holdings_.catalogue.run(command);
+  if (status == Status::kOk && holdings_.format() >= api::kNotesKeptFormat)
+    holdings_.standing.note(command.from);
+  return status;
 }
 
 Result Custody::run(const api::WriteOffGroup& command, Stamp stamp) {

@@ -140,6 +140,19 @@ api::StepTaken Estate::take(const Refusals& step, Stamp /*stamp*/) {
   return {};
 }
 
+bool Estate::never_sells(const api::WriteOffGroup& command) const {
+  if (command.says_it_waits && command.has_closed) return true;
+  // Each step that a group sends brings its names, and so does its Enlist.
+  if (std::ranges::count(standing_.own().groups, command.group, &api::GroupNames::group) > 0)
+    return false;
+  if (command.says_it_waits) return true;
+  const auto is_there = [&](const inventory::Catalogue::Listing& listing) {
+    return listing.group == command.group || api::group_of(listing.event) == command.group;
+  };
+  return command.is_stranded && !standing_.was_noted(command.group) &&
+         std::ranges::none_of(holdings_.catalogue.listings(), is_there);
+}
+
 api::Status Estate::write_off(const api::WriteOffGroup& command, Stamp stamp) {
   const GroupId absent = command.group;
   if (absent == api::kHeir || absent == std::numeric_limits<GroupId>::max() ||
@@ -153,11 +166,7 @@ api::Status Estate::write_off(const api::WriteOffGroup& command, Stamp stamp) {
     return write_off_older(command, stamp);
   // It takes one entry, so that no acceptance can come in the middle.
   if (!command.last || !command.traces.empty()) return api::Status::kInvalid;
-  // Each step that a group sends brings its names, and so does its Enlist.
-  const bool never_enlisted =
-      command.says_it_waits &&
-      std::ranges::count(standing_.own().groups, absent, &api::GroupNames::group) == 0;
-  if (catalogue.has_begun(absent) && !never_enlisted &&
+  if (catalogue.has_begun(absent) && !never_sells(command) &&
       !TESSERA_PLANTED("accepted_group_written_off")) {
     TESSERA_MARK("write-off comes too late");
     return api::Status::kNameTaken;

@@ -26,6 +26,8 @@ class Estate {
   api::Status write_off(const api::WriteOffGroup& command, Stamp stamp);
 
  private:
+  // Of a group that counts as begun.
+  [[nodiscard]] bool never_sells(const api::WriteOffGroup& command) const;
   // The event is to be created here.
   void await(api::EventId event, uint64_t epoch, GroupId from);
   // From now on this group answers for that one.

@@ -117,6 +117,7 @@ void enrol(Holdings& heir, const std::vector<GroupId>& open) {
   for (const GroupId group : open) {
     heir.catalogue.reopen(group);
     heir.catalogue.accept(group);
+    if (heir.format() >= api::kNotesKeptFormat) heir.standing.note(group);
   }
 }
 

@@ -17,6 +17,8 @@ Standing::Standing(state::Store& store, GroupId group) : store_(store), group_(g
   waits_ = view->get(Key::global(kWaitingTable)).has_value();
   if (const auto saved = view->get(Key::global(kFirstWaitingTable)))
     first_waiting_ = decode_stored<GroupId>(*saved);
+  if (const auto saved = view->get(Key::global(kNotedTable)))
+    noted_ = decode_stored<std::vector<GroupId>>(*saved);
 }
 
 void Standing::save_own() { store_.put(Key::global(kOwnTable), encode(own_)); }
@@ -30,6 +32,12 @@ void Standing::note_waiting_from(GroupId group) {
   if (must_enlist(group)) return;
   first_waiting_ = group;
   store_.put(Key::global(kFirstWaitingTable), encode(group));
+}
+
+void Standing::note(GroupId group) {
+  if (was_noted(group)) return;
+  noted_.push_back(group);
+  store_.put(Key::global(kNotedTable), encode(noted_));
 }
 
 bool Standing::keeps_departed(UnixMs now) const {
@@ -81,7 +89,8 @@ void Standing::rewind(uint64_t ms) {
 
 Checksum Standing::digest() const {
   return {checksum_of(encode(own_)).value + (waits_ ? 1 : 0) +
-          uint64_t{2} * first_waiting_.value_or(0)};
+          uint64_t{2} * first_waiting_.value_or(0) +
+          (noted_.empty() ? 0 : checksum_of(encode(noted_)).value)};
 }
 
 }  // namespace tessera::moves

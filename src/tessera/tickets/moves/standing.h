@@ -19,6 +19,7 @@ enum Tables : state::Table {
   kFirstWaitingTable = 165,     // -> the lowest group for which Standing::must_enlist
   kStandstillsTable = 168,      // its number -> an api::Standstill
   kStandstillCountTable = 169,  // -> the newest one's number
+  kNotedTable = 170,            // -> the groups for which Standing::was_noted
   // Under an event that is arriving.
   kStashTable = 163,  // its number -> the bytes of a piece that came before its turn
 };
@@ -64,6 +65,12 @@ class Standing {
   }
   // That holds for this group, and so for all later ones.
   void note_waiting_from(GroupId group);
+  // In the heir: whether an api::NoteGroups or a restore has enrolled that group since
+  // api::kNotesKeptFormat.
+  [[nodiscard]] bool was_noted(GroupId group) const {
+    return std::ranges::count(noted_, group) > 0;
+  }
+  void note(GroupId group);
   // Whether a backup needs the copies of events that have left.
   [[nodiscard]] bool keeps_departed(UnixMs now) const;
   void learn(const api::GroupNames& names);
@@ -87,6 +94,7 @@ class Standing {
   Own own_;
   bool waits_ = false;
   std::optional<GroupId> first_waiting_;
+  std::vector<GroupId> noted_;
 };
 
 }  // namespace tessera::moves
