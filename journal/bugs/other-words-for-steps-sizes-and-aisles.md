@@ -9,6 +9,8 @@ An outside tester (a model) found these in dry runs. Its scripts were `clients-1
 | `House side` and `Left/Right` parted no seats | The whole heading had to be one known word | Its last word decides |
 | Seats on both sides of a stated aisle were neighbours | Nothing knew the word | Single seats are parted there, and a run with an aisle inside is refused |
 | `Floor,GA,500` was one seat | Any line with a seat was seated | A number with no neighbour in such a row is refused |
+| A second run under `From 2` and `To 2` was dropped (`clients-6-a-lines-second-run-is-dropped`) | The number hid the heading | It is held against the first, so the line is refused |
+| `101-12` gave 90 seats, and `Stalls odd` had the even seats too | Each has a second reading | Both are refused without a count or a step |
 
 Reading `Odd/Even` = `Y` as a step of 2 was rejected, since the importer refuses what it would have to guess. The cost is that a file which means all seats by `Odd/Even` must now say `both`.
 

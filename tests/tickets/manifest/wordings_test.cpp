@@ -47,6 +47,22 @@ TEST(Wordings, ANumberOfSeatsIsHeldAgainstTheRun) {
   EXPECT_EQ(problems(run_with("Row total,Ticket no,Max tickets\nS,A,1,7,70.00,123,4")), "");
 }
 
+TEST(Wordings, ALinesSecondRunIsNotDropped) {
+  EXPECT_SAYS(run_with("From 2,To 2\nS,A,1,3,8,9"), "does not agree");
+  EXPECT_SAYS(run_with("Seats.1\nS,A,1,3,8-9"), "does not agree");
+  EXPECT_SAYS("Section,Capacity,Section2,Capacity2\nFloor,50,Lawn,70", "does not agree");
+  EXPECT_EQ(runs_of(run_with("From 2,To 2,Note 2,2031\nS,A,1,3,,,5,6")), "1 2 3");
+}
+
+TEST(Wordings, ARunThatCouldBeShorterIsRefused) {
+  const std::string header = "Section,Row,Seats,Step\n";
+  for (const char* line : {"S,A,101-12,", "S,A,101-9,", "Stalls odd,A,1-7,", "Evens,A,2-8,"})
+    EXPECT_SAYS(header + line, "could");
+  for (const char* line : {"S,A,112-10,\nS,B,120-1,\nS,C,21-8,", "Odd Fellows,A,1-8,",
+                           "Stalls odd,A,1-7,1\nStalls odd,B,1-7,2"})
+    EXPECT_EQ(problems(header + line), "");
+}
+
 TEST(Wordings, APartOfTheVenueMayHaveALongerName) {
   for (const char* heading : {"Left/Right", "L/R", "House side", "Sub-block", "Subsection"})
     EXPECT_EQ(runs_of(singles(heading, {"L", "L", "R", "R"})), "1 2|3 4") << heading;

@@ -10,6 +10,7 @@
 
 #include "tessera/tickets/manifest/currency.h"
 #include "tessera/tickets/manifest/labels.h"
+#include "tessera/tickets/manifest/remarks.h"
 #include "tessera/tickets/manifest/text.h"
 
 namespace tessera::manifest {
@@ -64,6 +65,23 @@ Span span_between(std::string_view first, std::string_view last) {
   }
   throw BadLine(fmt::format("there is no counting from {} to {}; give such seats a line each",
                             quoted(first), quoted(last)));
+}
+
+// For a section such as "Stalls odd", whose run has no step and no sign of the other seats.
+std::optional<std::string> doubt_about_side(const Line& line, std::string_view first,
+                                            std::string_view last) {
+  if (!line[Column::kStep].empty() || (!last.empty() && !line[Column::kCount].empty()))
+    return std::nullopt;
+  const std::vector<std::string> words = words_of(line[Column::kSection]);
+  const bool odd = has_any(words, "odd odds");
+  if (odd == has_any(words, "even evens")) return std::nullopt;
+  const auto is_on_side = [&](std::string_view seat) {
+    const std::optional<Counter> number = number_in(seat);
+    return number && (number->value % 2 == 1) == odd;
+  };
+  if (!is_on_side(first) || (!last.empty() && !is_on_side(last))) return std::nullopt;
+  return fmt::format(R"(the section {} could have every other seat; give a "step" of 2, or of 1)",
+                     quoted(line[Column::kSection]));
 }
 
 Span span_from(std::string_view first, int64_t distance) {
@@ -189,6 +207,14 @@ api::Money parse_minor_price(std::string_view cell) {
 
 std::optional<std::string> doubt_about_run(const Line& line) {
   const auto [first, last] = ends_of(line);
+  if (auto doubt = doubt_about_side(line, first, last)) return doubt;
+  if (is_number(first) && is_number(last) && !line[Column::kSeatRange].empty() &&
+      line[Column::kCount].empty() && first.size() > std::max<size_t>(last.size(), 2) &&
+      parse_digits(last) > 2 && last > first.substr(first.size() - last.size())) {
+    return fmt::format(
+        "{} could end at {}{}, or count down; write the last seat in full, or give a count",
+        quoted(line[Column::kSeatRange]), first.substr(0, first.size() - last.size()), last);
+  }
   if (!last.empty()) return std::nullopt;
   constexpr size_t kLongestAffix = 3;
   const auto number = number_in(first);

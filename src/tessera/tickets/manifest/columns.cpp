@@ -137,6 +137,11 @@ void settle_loose_names(std::vector<Heading>& all) {
   }
 }
 
+bool gives_seats(std::optional<Column> column) {
+  return column == kSeat || column == kSeatRange || column == kFirstSeat || column == kLastSeat ||
+         column == kCount || column == kStanding;
+}
+
 // As "No. seats" or "Row capacity". `key` is the heading's words, joined.
 bool names_a_size(const std::string& key) {
   constexpr auto kSizes =
@@ -156,7 +161,12 @@ bool names_a_size(const std::string& key) {
 std::optional<Column> guess_at(std::string_view text) {
   if (text.size() > kMaxHeadingBytes) return std::nullopt;
   const Words words = words_of(text);
-  const std::string key = absl::StrJoin(words, "");
+  std::string key = absl::StrJoin(words, "");
+  // A line's second run may stand under "From 2" or "Seats.1".
+  key.erase(key.find_last_not_of("0123456789") + 1);
+  if (const Heading again = find_name({key});
+      has_digit(text) && !again.vague && gives_seats(again.column))
+    return again.column;
   const auto says = [&](std::string_view part) { return key.find(part) != std::string::npos; };
   if (says("price")) {
     constexpr auto kKinds = std::to_array<std::string_view>(
