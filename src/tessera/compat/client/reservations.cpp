@@ -1,6 +1,5 @@
 #include "tessera/compat/client/reservations.h"
 
-#include "tessera/host/client/outcome.h"
 #include "tessera/host/client/steps.h"
 
 namespace tessera::client {
@@ -79,8 +78,7 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
   // The name may change hands before a retry. So what the look finds is stored under the second ID,
   // even if it is no repeat.
   void on_bearer(Reply&& reply) {
-    if (!reply.result)
-      return finish(Operation(Operation::Tries::kKeyed).after_look_up(std::move(reply)));
+    if (!reply.result) return finish(std::move(reply));
     const auto* entry = reply.get<api::EventEntry>();
     // An event of the very manifest that was refused has got the name since, or has another origin.
     const bool may_be_older =
@@ -105,7 +103,6 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
     // An earlier try has settled it. The ID is used, so none of these takes effect.
     if (reply.is(api::Status::kIdReused) && replayed_ < second_tries_.size())
       return try_second(second_tries_[replayed_++]);
-    if (!reply.result) reply.outcome = Outcome::kUnknown;
     const bool stays_refused = reply.is(api::Status::kNameTaken) ||
                                reply.is(api::Status::kInvalid) || reply.is(api::Status::kIdReused);
     finish(std::move(stays_refused ? name_taken_ : reply));

@@ -67,7 +67,8 @@ class Archiving : public Sequence<Archiving> {
 
 void archive(Submitter& client, api::EventId event, api::Archive archive, Duration timeout,
              Callback done) {
-  std::make_shared<Archiving>(client, event, archive, timeout, std::move(done))->start();
+  std::make_shared<Archiving>(client, event, archive, timeout, as_a_repeat(std::move(done)))
+      ->start();
 }
 
 }  // namespace tessera::client::steps

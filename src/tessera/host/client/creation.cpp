@@ -73,9 +73,7 @@ void create(Submitter& client, PackedEvent packed, Callback done) {
                   }
                   if (reply.result) return start();
                   reply.id = event->id.value_or(RequestId{});
-                  const auto tries =
-                      event->id ? Operation::Tries::kKeyed : Operation::Tries::kFirst;
-                  on_reserved(Operation(tries).after_look_up(std::move(reply)));
+                  on_reserved(std::move(reply));
                 });
 }
 

@@ -43,15 +43,6 @@ std::optional<Reply> check_name(const api::Command& command) {
   return rejection(api::Status::kInvalid, "the name must not look like an event's ID");
 }
 
-// A creation or an archiving is repeated without a key, so any call may follow one that took
-// effect.
-Callback as_a_repeat(Callback done) {
-  return [done = std::move(done)](Reply&& reply) {
-    if (!reply.result) reply.outcome = Outcome::kUnknown;
-    done(std::move(reply));
-  };
-}
-
 }  // namespace
 
 struct EmbeddedClient::Parts {
@@ -227,12 +218,11 @@ void EmbeddedClient::create_event(NewEvent event, Callback done) {
 void EmbeddedClient::create_event(PackedEvent event, Callback done) {
   const std::optional<GroupId> named = event.reserve.group;
   const Duration timeout = event.timeout;
-  auto then = [this, event = std::move(event), done = as_a_repeat(std::move(done))](
+  auto then = [this, event = std::move(event), done = std::move(done)](
                   const api::AvoidGroups& report, std::optional<Reply> failure) mutable {
     if (failure) {
       failure->id = event.id.value_or(RequestId{});
-      const Operation operation(event.id ? Operation::Tries::kKeyed : Operation::Tries::kFirst);
-      return done(operation.after_look_up(std::move(*failure)));
+      return as_a_repeat(std::move(done))(std::move(*failure));
     }
     const std::optional<GroupId> group = event.reserve.group;
     event.reserve.group_count = report.surveyed;
@@ -257,7 +247,7 @@ void EmbeddedClient::amend_event(Amendment amendment, Callback done) {
 
 void EmbeddedClient::archive_event(api::EventId event, api::Archive archive, Callback done,
                                    Duration timeout) {
-  steps::archive(parts_->submitter, event, archive, timeout, as_a_repeat(std::move(done)));
+  steps::archive(parts_->submitter, event, archive, timeout, std::move(done));
 }
 
 Instant EmbeddedClient::poll(bool readable) {

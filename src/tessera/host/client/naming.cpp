@@ -64,9 +64,8 @@ class Naming : public Sequence<Naming> {
   }
 
   void give_up(Reply&& reply) {
-    const Operation operation(event_.id ? Operation::Tries::kKeyed : Operation::Tries::kFirst);
     reply.id = {};
-    finish(operation.after_look_up(std::move(reply)));
+    finish(std::move(reply));
   }
 
   void finish(Reply&& reply) {
@@ -84,7 +83,7 @@ class Naming : public Sequence<Naming> {
 }  // namespace
 
 void name_and_create(Submitter& client, PackedEvent event, Callback done) {
-  std::make_shared<Naming>(client, std::move(event), std::move(done))->start();
+  std::make_shared<Naming>(client, std::move(event), as_a_repeat(std::move(done)))->start();
 }
 
 }  // namespace tessera::client::steps

@@ -67,6 +67,13 @@ Reply rejection(api::Status status, std::string detail) {
           .detail = std::move(detail)};
 }
 
+Callback as_a_repeat(Callback done) {
+  return [done = std::move(done)](Reply&& reply) {
+    if (!reply.result) reply.outcome = Outcome::kUnknown;
+    done(std::move(reply));
+  };
+}
+
 Reply Operation::after_write(Reply reply) {
   const bool unproven = may_have_effect_ || (tries_ == Tries::kKeyed && !is_proof(reply));
   if (reply.outcome == Outcome::kNotDone && unproven) reply.outcome = Outcome::kUnknown;
