@@ -16,4 +16,8 @@ A first attempt counted any sound peer, and two sound replicas of five then each
 
 So a replica that the quorum needs, and whose entries are gone, still goes hollow beside damaged peers. One that fetches entries instead keeps the quorum waiting for as long as that takes.
 
+**A hole in that fix.** An outside tester (a model) started the replica that was behind 8 s before its peers (`operator-1-a-damaged-replica-that-starts-first-never-goes-back-to-its-state`). It took the foothold, and was never ready again.
+It counts as having a state for 5 s from its start, and those had run out while it was alone. They now begin when it hears a majority or a sound peer, and it goes back to its state after 2 s of that.
+Counting the state for as long as it is put aside was rejected, since one that cannot load would then decline a foothold that the group needs.
+
 **Test.** `scenarios.damaged_footholds`.

@@ -53,7 +53,7 @@ def three_that_sell_from_damaged_states():
     return cluster, machines
 
 
-def test_a_damaged_replica_that_is_behind_and_needed_goes_back_to_its_state():
+def leave_one_behind():
     cluster, machines = three_that_sell_from_damaged_states()
     web = cluster.gateway()
     leader = machines.pop(cluster.leader())
@@ -65,12 +65,32 @@ def test_a_damaged_replica_that_is_behind_and_needed_goes_back_to_its_state():
             web("POST", "/v1/events/other/holds", {"buyer": "1", "best": {"count": 1}},
                 key=os.urandom(8).hex())
     away.stop()
-    behind.start()
+    return cluster, leader, behind
+
+
+def promise_that_it_goes_back(cluster, behind):
     within(PATIENCE_S, lambda: FOOTHOLD in behind.log() or behind.is_ready())
     promise(behind.is_ready(), "it never goes back to its state")
     sell(cluster)
     fetches = behind.log().count("fetching a snapshot")
     promise(fetches < 100, f"it began {fetches} snapshots")
+
+
+def test_a_damaged_replica_that_is_behind_and_needed_goes_back_to_its_state():
+    cluster, _, behind = leave_one_behind()
+    behind.start()
+    promise_that_it_goes_back(cluster, behind)
+
+
+def test_so_does_one_that_starts_long_before_its_peers():
+    cluster, leader, behind = leave_one_behind()
+    leader.stop()
+    starts = behind.log().count("without its state")
+    behind.start()
+    eventually(lambda: behind.log().count("without its state") > starts, "its start")
+    assert not within(6, behind.is_ready)  # Longer than it waits to be spared.
+    leader.start()
+    promise_that_it_goes_back(cluster, behind)
 
 
 def test_an_export_has_every_payload_if_each_replica_has_another_damaged():

@@ -15,7 +15,10 @@ void SelfCheck::on_damaged_start(std::string damage) {
   context_.damaged = true;
   state_lost_ = context_.hollow;
   needed_ = hopeful_ = context_.now;
-  if (!state_lost_) return;
+  if (state_lost_) wait_to_be_spared();
+}
+
+void SelfCheck::wait_to_be_spared() {
   context_.no_snapshot_until =
       context_.now + kPatienceToBeSpared * context_.settings.election_timeout;
 }
@@ -62,6 +65,9 @@ bool SelfCheck::others_are_well() const {
 }
 
 void SelfCheck::poll() {
+  // Its wait begins once there are peers to judge by, or it would give up the state it put aside.
+  if (state_lost_ && context_.damaged && !roster_.quorum_alive() && !has_a_source())
+    wait_to_be_spared();
   if (state_lost_ && context_.now >= context_.no_snapshot_until) context_.damaged = false;
   if (state_lost_ && !context_.hollow) {
     context_.damaged = state_lost_ = false;

@@ -25,6 +25,7 @@ class SelfCheck {
   [[nodiscard]] bool stranded() const;
 
  private:
+  void wait_to_be_spared();
   [[nodiscard]] bool has_a_source() const;
   [[nodiscard]] bool others_are_well() const;
 
