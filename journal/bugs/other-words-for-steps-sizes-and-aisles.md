@@ -12,6 +12,9 @@ An outside tester (a model) found these in dry runs. Its scripts were `clients-1
 | A second run under `From 2` and `To 2` was dropped (`clients-6-a-lines-second-run-is-dropped`) | The number hid the heading | It is held against the first, so the line is refused |
 | `101-12` gave 90 seats, and `Stalls odd` had the even seats too | Each has a second reading | Both are refused without a count or a step |
 
+**Faults of that fix.** Another tester (a model) found them, with the scripts `venues-1` to `venues-3`. The first version judged each cell under an aisle's heading by itself. So `Distance to aisle` cut a row into single seats, a tick was taken for an aisle's name, and the aisle `N` for a no.
+Now a row's cells must have one of two patterns, marks beside the aisles or one name for each block, and any other is refused. And since headings for odd sides have no end, a cell that says odd or even is held against its run under any heading.
+
 Reading `Odd/Even` = `Y` as a step of 2 was rejected, since the importer refuses what it would have to guess. The cost is that a file which means all seats by `Odd/Even` must now say `both`.
 
 **Tests.** `manifest.Wordings.*`.

@@ -21,6 +21,14 @@ TEST(Wordings, AFlagForOddAndEvenIsHeldAgainstTheRun) {
                                            {"Odd only", "1"},
                                            {"Numbering", "Odd/Even"},
                                            {"Alternating", "yes"},
+                                           {"IsOddOnly", "Y"},
+                                           {"O/E", "O"},
+                                           {"Every other seat", "Y"},
+                                           {"Alternate seats", "Y"},
+                                           {"Non-consecutive", "Y"},
+                                           {"Numbering", "Non-consecutive"},
+                                           {"House side", "Odd"},
+                                           {"Note", "odd numbers only"},
                                            {"Consecutive numbering", "No"},
                                            {"Consecutive", "0"}}) {
     EXPECT_SAYS(run_with(heading + "\nS,A,1,7," += cell), "does not agree");
@@ -31,6 +39,9 @@ TEST(Wordings, AFlagForOddAndEvenIsHeldAgainstTheRun) {
                                            {"Odd/Even", "Both"},
                                            {"Numbering", "1"},
                                            {"Side", "1"},
+                                           {"Non-consecutive", "N"},
+                                           {"Note", "an odd view"},
+                                           {"Alternate name", "Pit"},
                                            {"Consecutive", "1"}}) {
     EXPECT_EQ(runs_of(run_with(heading + "\nS,A,1,3," += cell)), "1 2 3");
   }
@@ -74,7 +85,16 @@ TEST(Wordings, AStatedAislePartsSeats) {
   EXPECT_EQ(runs_of(singles("AisleBefore", {"1", "0", "1", "0"})), "1 2|3 4");
   EXPECT_EQ(runs_of(singles("Aisle seat", {"Y", "N", "Y", "Y", "N", "Y"})), "1 2 3|4 5 6");
   EXPECT_EQ(runs_of(singles("Aisle seat", {"1", "0", "1", "1", "0", "1"})), "1 2 3|4 5 6");
-  EXPECT_EQ(runs_of(singles("Aisle", {"L", "", "R", "L", "R"})), "1 2 3|4|5");
+  EXPECT_EQ(runs_of(singles("Aisle", {"L", "", "R", "L", "", "R"})), "1 2 3|4 5 6");
+  for (const char* mark : {"Aisle", "✓", "*", "Ja"})
+    EXPECT_EQ(runs_of(singles("IsAisle", {mark, "", mark, mark, ""})), "1 2 3|4 5") << mark;
+  EXPECT_EQ(runs_of(singles("Aisle", {"N", "N", "N", "S", "S", "S"})), "1 2 3|4 5 6");
+  EXPECT_EQ(runs_of(singles("Aisle", {"T", "T", "T"})), "1 2 3");
+  EXPECT_EQ(runs_of(singles("Aisle seat", {"Ja", "Nein", "Nein", "Ja"})), "1 2 3 4");
+  EXPECT_SAYS(singles("Distance to aisle", {"0", "1", "2", "3"}), "does not plainly say");
+  for (const char* column : {"Aisle\nS,A,1,7,after 4", "Aisle\nS,A,1,7,4/5", "Aisle at\nS,A,1,7,4"})
+    EXPECT_SAYS(run_with(column), "does not agree");
+  EXPECT_EQ(problems(run_with("Aisle,Aisle seats\nS,A,1,7,4,1 & 7")), "");
   EXPECT_EQ(runs_of(singles("Gangway", {"1", "1", "2", "2"})), "1 2|3 4");
   EXPECT_EQ(runs_of(run_with("Aisle after seat\nS,A,1,2,2\nS,A,3,4,")), "1 2|3 4");
   EXPECT_SAYS(run_with("Aisle after seat\nS,A,1,4,2"), "does not agree");

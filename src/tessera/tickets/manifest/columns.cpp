@@ -175,7 +175,7 @@ std::optional<Column> guess_at(std::string_view text) {
     if (std::ranges::any_of(kKinds, says) || names_a_charge(words)) return std::nullopt;
     return std::ranges::any_of(words, is_minor_unit) ? kMinorPrice : kPrice;
   }
-  if (names_an_aisle(words)) return kRun;
+  if (names_an_aisle(text)) return kRun;
   const std::string rest = absl::StrReplaceAll(key, {{"seatstep", "step"},
                                                      {"seatstart", "start"},
                                                      {"seatside", "side"},
@@ -194,7 +194,7 @@ std::optional<Column> guess_at(std::string_view text) {
   if (among("of total totalof count qty quantity", rest) && says("seat")) return kCount;
   if (among("total places tickets", rest) || names_a_size(key)) return kCount;
   if (among("oddeven evenodd oddoreven side step interval", rest) || says("numbering") ||
-      names_a_way_to_count(words) || has_any(words, "increment") ||
+      names_a_way_to_count(words_in_heading(text)) || has_any(words, "increment") ||
       (has_any(words, "step") && !has_any(words, kOfStairs)))
     return kStep;
   if (names_exceptions(text)) return kSeatRange;
@@ -208,7 +208,7 @@ bool names_a_part(std::string_view heading) {
   std::erase_if(words, [](const std::string& word) {
     return among("name code id no nr number seat seating venue", word);
   });
-  if (words.empty() || names_an_aisle(words)) return false;
+  if (words.empty() || names_an_aisle(heading)) return false;
   const auto is_part = [](std::string word) {
     if (word.starts_with("sub")) word.erase(0, 3);
     return among(kPartsOfVenues, word) || find_name({word}).column == kSection;
@@ -263,10 +263,39 @@ std::optional<std::string> doubt_about_vague_seat(std::span<const std::string> h
 
 std::optional<Column> column_named(std::string_view cell) { return read_heading(cell).column; }
 
+std::vector<std::string> words_in_heading(std::string_view heading) {
+  std::string spaced;
+  for (const char letter : heading.substr(0, kMaxHeadingBytes)) {
+    if (absl::ascii_isupper(letter) && !spaced.empty() && absl::ascii_islower(spaced.back()))
+      spaced += ' ';
+    spaced += letter;
+  }
+  return words_of(absl::StrReplaceAll(folded(spaced),
+                                      {{"only", " only"}, {"nonconsecutive", "non consecutive"}}));
+}
+
 bool names_a_way_to_count(const std::vector<std::string>& words) {
   return has_any(words,
                  "odd odds even evens oddeven evenodd parity consecutive continuous sequential "
-                 "alternating");
+                 "alternating") ||
+         words == Words{"o", "e"} || (has_any(words, "every") && has_any(words, "other")) ||
+         (has_any(words, "alternate") && (words.size() == 1 || has_any(words, "seats numbers")));
+}
+
+bool says_every_other(std::string_view cell) {
+  constexpr size_t kLongest = 32;
+  // Most cells end here, and a file may have millions.
+  if (cell.size() > kLongest) return false;
+  const std::string lower = absl::AsciiStrToLower({cell.data(), cell.size()});
+  if (std::ranges::none_of(std::array{"odd", "eve", "alternating", "consecutive"},
+                           [&](const char* part) { return absl::StrContains(lower, part); }))
+    return false;
+  Words words = words_of(cell);
+  std::erase_if(words, [](const std::string& word) {
+    return among("only side seats seat numbers numbered numbering nos left right house", word);
+  });
+  return among("odd odds even evens alternating everyother nonconsecutive",
+               absl::StrJoin(words, ""));
 }
 
 bool names_exceptions(std::string_view heading) {

@@ -55,6 +55,12 @@ std::optional<Column> column_named(std::string_view cell);
 // Whether the heading is of seats that are left out, as "Except" is.
 bool names_exceptions(std::string_view heading);
 
+// As words_of, but "IsOddOnly" has three.
+std::vector<std::string> words_in_heading(std::string_view heading);
+
+// Whether the cell, as "Odd" or "Even side", says so of a run under any heading.
+bool says_every_other(std::string_view cell);
+
 // Whether the heading, as "Odd only" or "Consecutive", may have a yes or a no under it.
 bool names_a_way_to_count(const std::vector<std::string>& words);
 

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
@@ -106,8 +105,7 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
 // numbered follow each other.
 void review_standing_row(std::string_view name, const RowDraft& row, Import& import) {
   if (name.size() > kMaxWordedBytes ||
-      !among("ga standing generaladmission standingroom sro unreserved",
-             absl::StrJoin(words_of(name), "")))
+      !among("ga standing generaladmission standingroom sro unreserved", letters_of(name)))
     return;
   for (const Stretch& stretch : row.stretches) {
     if (!stretch.one_by_one) continue;
@@ -228,7 +226,8 @@ class Draft {
     std::vector<std::string_view> names;
     for (auto& [name, line, rows] : sections_.items()) {
       review_labels(rows, import_);
-      for (const auto& row : rows.items()) {
+      for (auto& row : rows.items()) {
+        row.value.aisles.finish(row.value.stretches, import_);
         if (!present_.contains({name, row.name})) review_standing_row(row.name, row.value, import_);
       }
       names.emplace_back(name);
@@ -420,8 +419,8 @@ class Draft {
       row.stretches.push_back({{row_name, tier}, !is_run, std::string(line[Column::kRun])});
     }
     const Digest part = line.part.empty() ? Digest{} : digest_of(bytes_of(folded(line.part)));
-    const bool after_aisle = row.aisles.come_before(line);
-    if (Stretch& last = row.stretches.back(); std::exchange(row.part, part) != part || after_aisle)
+    if (!is_run) row.aisles.add(line, row.stretches);
+    if (Stretch& last = row.stretches.back(); std::exchange(row.part, part) != part)
       last.part_starts.push_back(last.row.seats.size());
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
     for (std::string& seat : seats) {

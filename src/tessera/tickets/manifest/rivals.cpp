@@ -1,7 +1,6 @@
 #include "tessera/tickets/manifest/rivals.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -38,13 +37,16 @@ bool is_end(const Line::Rival& rival, const Line& line, const std::string& seat)
 // Under a heading such as "Side" or "Numbering". The run has at least two seats.
 bool step_agrees(const Line::Rival& rival, std::span<const std::string> seats) {
   const uint64_t step = std::abs(distance(seats[0], seats[1]).value_or(0));
-  const std::vector<std::string> heading = words_of(rival.heading);
+  const std::vector<std::string> heading = words_in_heading(rival.heading);
   const bool is_side = folded(rival.heading) == "side";
   const bool is_flag = names_a_way_to_count(heading);
   if (const std::optional<uint64_t> number = parse_digits(rival.cell);
       number && !is_side && (!is_flag || number > 1))
     return number == step;
-  if (says_no(rival.cell)) return step != 1 || !has_any(heading, kInOnes);
+  const auto counts_in_ones = [](const std::vector<std::string>& said) {
+    return has_any(said, kInOnes) && !has_any(said, "non not");
+  };
+  if (says_no(rival.cell)) return step != 1 || !counts_in_ones(heading);
   // "Odd only" and "yes" say what "Numbering" and "odd" do.
   const auto words = says_yes(rival.cell) ? heading : words_of(rival.cell);
   const bool odd = has_any(words, "odd odds o");
@@ -54,7 +56,8 @@ bool step_agrees(const Line::Rival& rival, std::span<const std::string> seats) {
     const std::optional<uint64_t> first = parse_digits(seats[0]);
     return step % 2 == 0 && (odd == even || !first || (*first % 2 == 1) == odd);
   }
-  if (has_any(words, "alternate alternating")) return step == 2;
+  if (has_any(words, "alternate alternating other")) return step == 2;
+  if (has_any(words, kInOnes) && !counts_in_ones(words)) return step != 1;
   return is_side || has_any(words, kInOnes) ||
          has_any(words,
                  "all both no n false standard normal left right ltr rtl ascending descending");
@@ -90,7 +93,7 @@ bool Rivals::agrees(const Line::Rival& rival, const Line& line, const Places& pl
       [[fallthrough]];
     case kCount:
       // It may be an amount of money, unless it is too small for the run.
-      if (among("total rowtotal", absl::StrJoin(words_of(rival.heading), "")))
+      if (among("total rowtotal", letters_of(rival.heading)))
         return rival.cell == "0" || parse_digits(rival.cell).value_or(UINT64_MAX) >= seats.size();
       return parse_digits(rival.cell) == places.count() || (seats.empty() && rival.cell == "0");
     case kStep:

@@ -117,6 +117,13 @@ Line line_of(const Header& header, const std::vector<std::string>& cells, size_t
     line.cells.at(static_cast<size_t>(*column)) =
         column == Column::kTier ? cells[i] : without_zero_fraction(cells[i]);
   }
+  const bool is_run = !line[Column::kSeatRange].empty() || !line[Column::kLastSeat].empty() ||
+                      !line[Column::kCount].empty();
+  for (size_t i = 0; is_run && i < std::min(cells.size(), header.headings.size()); ++i) {
+    if (!header.columns.meanings[i] && says_every_other(cells[i]) &&
+        std::ranges::count(header.columns.rivals, i, &RivalColumn::at) == 0)
+      line.rivals.push_back({Column::kStep, true, header.headings[i], cells[i]});
+  }
   return line;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <unicode/bytestream.h>
@@ -56,6 +57,8 @@ std::vector<std::string> words_of(std::string_view text) {
                         absl::SkipEmpty());
 }
 
+std::string letters_of(std::string_view text) { return absl::StrJoin(words_of(text), ""); }
+
 bool among(std::string_view words, std::string_view word) {
   const auto all = absl::StrSplit(absl::string_view(words.data(), words.size()), ' ');
   return !word.empty() && std::find(all.begin(), all.end(),
@@ -69,7 +72,9 @@ bool is_nothing(std::string_view cell) {
 
 bool says_yes(std::string_view cell) { return among("yes y true t x 1", folded(cell)); }
 
-bool says_no(std::string_view cell) { return among("no n false f 0", folded(cell)); }
+bool says_no(std::string_view cell) {
+  return among("no n false f 0 nein non nee nej", folded(cell));
+}
 
 bool is_number(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);

@@ -18,6 +18,8 @@ constexpr size_t kMaxWordedBytes = 4096;
 std::string folded(std::string_view word);
 // Folded, and split at spaces and at ASCII punctuation but for "$" and "%".
 std::vector<std::string> words_of(std::string_view text);
+// Those words, joined.
+std::string letters_of(std::string_view text);
 // `words` has spaces between them.
 bool among(std::string_view words, std::string_view word);
 // Empty, or what people type for that, such as a dash.
