@@ -9,4 +9,6 @@ An outside tester (a model) found it. Its scripts were `clients-4-repeat-of-an-u
 **Fix.** The library calls each creation and archiving that gets no answer unknown, and the gateway treats both as keyed once it has read them.
 Doing so only where the catalogue shows an earlier try was rejected, since the catalogue may be what is silent. The cost is that a true first try is unknown too when group 0 is down.
 
-**Test.** `scenarios.creations.a_repeat_without_a_key_is_unknown_while_a_group_is_down`.
+The gateway also looked for an earlier release's event only if a refused file came with a key (the script `venues-4`). It now does so without one too, as the command line does.
+
+**Tests.** `scenarios.previous_imports.a_repeat_without_a_key_finds_its_event_though_the_file_is_now_refused` and `scenarios.creations.a_repeat_without_a_key_is_unknown_while_a_group_is_down`.

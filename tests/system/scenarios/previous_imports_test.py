@@ -176,6 +176,38 @@ def test_the_first_answer_stands_where_the_name_has_a_reading_of_the_release_bef
         promise((again["code"], again["outcome"]) == ("event_archived", "unknown"), again)
 
 
+def test_a_repeat_without_a_key_finds_its_event_though_the_file_is_now_refused():
+    _, new, old = before_the_switch()
+    summed = HEADER + row("A", (1, 2, 3)) + "Stalls,,,3,10\nBox,A,1,,10\n"
+    first = old("POST", "/v1/imports?name=gala", summed)
+    assert first[0] == 201, first
+    again = new("POST", "/v1/imports?name=gala", summed)
+    promise(again[0] == 201 and again[1]["event"] == first[1]["event"], again)
+    other = new("POST", "/v1/imports?name=play", summed)
+    promise((other[0], other[1]["outcome"]) == (400, "not_done"), other)
+
+
+def a_file_with_another_aisle():
+    cluster, new, old = before_the_switch()
+    cluster("upgrade", "finish")
+    assert new("POST", "/v1/imports?name=gala", HEADER + row("A", (1, 2)), "first")[0] == 201
+    parted = "aisle after," + HEADER + "yes," + row("A", (1,)) + "," + row("A", (2,))
+    return new, old, ("POST", "/v1/imports?name=gala", parted, "second")
+
+
+def test_a_file_with_other_runs_gets_the_same_refusal_at_each_retry():
+    new, _, create = a_file_with_another_aisle()
+    refused = new(*create)
+    assert refused[0] == 409, refused
+    promise(new(*create) == refused, refused)
+
+
+@known_issue
+def test_both_releases_answer_alike_for_a_file_that_only_one_takes_for_a_repeat():
+    new, old, create = a_file_with_another_aisle()
+    promise(old(*create)[0] == new(*create)[0], "one calls it done, and the other not")
+
+
 @known_issue
 def test_an_event_that_it_imported_sells_no_false_pair():
     _, new, old = before_the_switch()

@@ -125,8 +125,7 @@ Prepared prepare(const Call& call, Draft draft) {
   manifest::Import& import = draft.import;
   client::NewEvent event = draft.event;
   event.id = call.key;
-  if (!import.problems.empty() &&
-      !(call.key && import.was_read_whole() && !draft.proposal.dry_run)) {
+  if (!import.problems.empty() && (!import.was_read_whole() || draft.proposal.dry_run)) {
     if (may_be_imported(call, draft)) return BadFile{std::move(draft)};
     return refuse(call, draft, false);
   }
@@ -163,6 +162,7 @@ void repeat_or_refuse(const SharedCall& call, const std::shared_ptr<BadFile>& ba
         const auto* entry = found.get<api::EventEntry>();
         if (entry != nullptr && bad->as_before && client::is_repeat_of(*bad->as_before, *entry))
           return create(call, std::move(*bad->as_before));
+        if (!found.result) take_for_retry(*call);
         call->exchange->respond(refuse(*call, bad->draft, entry != nullptr || !found.result));
       });
 }

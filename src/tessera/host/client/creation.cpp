@@ -53,6 +53,8 @@ void create(Submitter& client, PackedEvent packed, Callback done) {
           reply.encoded = {};
           reply.id = reserved.id;
           reserved.group = reply.group;
+          // Each try judges this anew, so only the reservation's stamp is the same for a retry.
+          if (reply.is(api::Status::kEventExists)) reply.stamp = reserved.stamp;
           // The name is on record, as after an earlier try.
           reply = Operation(Operation::Tries::kKeyed).after_write(std::move(reply));
           done(std::move(reply.outcome == Outcome::kDone ? reserved : reply));
