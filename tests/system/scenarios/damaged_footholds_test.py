@@ -4,7 +4,7 @@ import json
 import os
 
 import scenario
-from machines import all_ready, bring_up, sell, selling, start, stop
+from machines import all_ready, bring_up, get_ready, sell, selling, start, stop
 from readiness_test import REJOINS, await_checkpoints, buy_with_payloads, damage_payload, payload
 from scenario import PATIENCE_S, eventually, promise, within
 
@@ -69,8 +69,8 @@ def leave_one_behind():
 
 
 def promise_that_it_goes_back(cluster, behind):
-    within(PATIENCE_S, lambda: FOOTHOLD in behind.log() or behind.is_ready())
-    promise(behind.is_ready(), "it never goes back to its state")
+    promise(get_ready([behind], lambda: FOOTHOLD in behind.log()),
+            "it never goes back to its state")
     sell(cluster)
     fetches = behind.log().count("fetching a snapshot")
     promise(fetches < 100, f"it began {fetches} snapshots")

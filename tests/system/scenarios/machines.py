@@ -6,7 +6,7 @@ import signal
 from pathlib import Path
 
 from rig import PROGRAM, Cluster, Web, ip_of, port_of, tessera
-from scenario import eventually
+from scenario import PATIENCE_S, eventually, within
 
 
 class Machine:
@@ -114,6 +114,11 @@ def stop(*machines):
 
 def all_ready(*machines):
     return all(machine.is_ready() for machine in machines)
+
+
+def get_ready(machines, hopeless):
+    """Whether they were all ready at one look, which an election may undo before the next."""
+    return within(PATIENCE_S, lambda: "ready" if all_ready(*machines) else hopeless()) == "ready"
 
 
 def bring_up(*machines):

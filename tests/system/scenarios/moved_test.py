@@ -3,7 +3,7 @@
 import shutil
 
 import scenario
-from machines import bring_up, hold, sell, selling, start, stop
+from machines import bring_up, get_ready, hold, sell, selling, start, stop
 from rig import tessera
 from scenario import PATIENCE_S, eventually, promise, within
 
@@ -136,8 +136,7 @@ def test_a_mark_that_was_rolled_back_is_no_move():
     a.roll_back(a.image() | marks)
     a.reboot()
     a.start()
-    within(PATIENCE_S, lambda: a.is_ready() or "it is a copy" in a.log())
-    promise(a.is_ready(), "it waits for all the others")
+    promise(get_ready([a], lambda: "it is a copy" in a.log()), "it waits for all the others")
     assert "new incarnation" not in a.log()
 
 

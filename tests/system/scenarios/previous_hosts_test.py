@@ -1,11 +1,11 @@
 """Machines that run the previous release, which knows less of stays."""
 
 import previous_release_test
-from machines import bring_up, hold, sell, selling, start, stop
+from machines import bring_up, get_ready, hold, sell, selling, start, stop
 from previous_release_test import OLD
 from put_off_test import closing_soon, promise_few_entries_for_one_hold, raise_a_doubt
 from rig import PROGRAM
-from scenario import PATIENCE_S, eventually, known_issue, promise, within
+from scenario import PATIENCE_S, eventually, known_issue, promise
 
 LEFT_BEHIND = "its files were left behind"
 
@@ -101,8 +101,8 @@ def go_back_and_forth_in_format_3(meanwhile):
     stop(a, b, c, d, e)
     run(PROGRAM, c)
     start(a, b, c)
-    within(PATIENCE_S, lambda: "its proof is stale" in c.log() or c.is_ready())
-    promise(c.is_ready(), "three replicas with their proofs do not sell")
+    promise(get_ready([c], lambda: "its proof is stale" in c.log()),
+            "three replicas with their proofs do not sell")
 
 
 def test_going_back_and_forth_in_format_3_keeps_the_proof():

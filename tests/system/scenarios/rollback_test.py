@@ -124,7 +124,8 @@ def test_a_machine_restored_with_its_memory_loses_no_sale():
     promise(hold_the_seat(cluster, 200).returncode != 0, "the seat was held again")
 
 
-def return_a_volume_to_its_first_host(cluster):
+def return_a_volume_to_its_first_host(*flags):
+    cluster = founded(flags=flags, election_timeout_ms=1500)  # An election would commit an entry.
     cluster.stop(C)
     cluster.sell("gala", 99, "--seats", "S1", 1, 4, "--timeout", "60s")  # So another leads.
     start(cluster, C)
@@ -145,11 +146,11 @@ def return_a_volume_to_its_first_host(cluster):
 
 
 def test_a_volume_that_returns_to_its_first_host_waits_for_a_witness():
-    return_a_volume_to_its_first_host(founded())
+    return_a_volume_to_its_first_host()
 
 
 def test_a_volume_that_returns_to_its_first_host_waits_in_format_3_too():
-    return_a_volume_to_its_first_host(founded(flags=("--log-format", 3)))
+    return_a_volume_to_its_first_host("--log-format", 3)
 
 
 def start_in_a_virtual_machine(cluster, replica):

@@ -5,7 +5,7 @@ import shutil
 
 import scenario
 from data_files import BLOCK, contents, flip, replace_folder, sell, selling, vouch
-from rig import tessera
+from rig import drop, ip_of, tessera
 from scenario import eventually, promise
 
 
@@ -76,13 +76,16 @@ def test_a_log_that_the_leader_showed_to_be_short_is_refused():
     # Only the leader that got an acknowledgement remembers it, so it must stay.
     cluster = selling(election_timeout_ms=2000)
     roll_back = image_of_replica_0(cluster)
-    sell(cluster, 2)
+    hold = cluster.json("hold", "gala", "--buyer", 2, "--best", 1, "--timeout", "60s")["hold"]
+    cluster("buy", "gala", hold, "--payload", os.urandom(2000).hex(), "--timeout", "60s")
     cluster.start_all()
     cluster.stop((0, 3 - cluster.leader()))  # So the sale needs replica 0.
     sell(cluster, 1)
     cluster.start_all()
     cluster.stop((0, 0))
     roll_back()
+    # Without that payload it cannot catch up, after which its new files would be whole.
+    drop(f"ip daddr {ip_of(0, 0)} meta length > 500")
     cluster.start(0, 0)
     eventually(lambda: "new incarnation" in cluster.log(0, 0), "a rejoin")
     cluster.stop()

@@ -29,7 +29,7 @@ def restore_with_a_hold(hold_s, *flags):
     tessera("restore", "saved", "restored", *groups, *settings(balance="off"))
     new = Cluster("restored")
     new.start_all()
-    eventually(lambda: STANDS_STILL in new("status").stdout, "status to say so")
+    eventually(lambda: STANDS_STILL in new("status", check=False).stdout, "status to say so")
     return new, hold
 
 
@@ -46,7 +46,8 @@ def test_a_write_to_one_group_starts_the_holds_of_all_even_of_one_that_was_down(
     cluster.stop((2, 0))
     cluster.start_all()
     promise(within(30, lambda: is_free(cluster)), "it stays sold out")
-    eventually(lambda: STANDS_STILL not in cluster("status").stdout, "status to follow")
+    eventually(lambda: (done := cluster("status", check=False)).returncode == 0
+               and STANDS_STILL not in done.stdout, "status to follow")
 
 
 def test_reads_restarts_a_backup_and_a_new_group_start_no_hold():

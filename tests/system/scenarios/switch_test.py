@@ -76,7 +76,8 @@ def test_new_groups_and_backups_keep_to_the_clusters_format(old=4):
     cluster("upgrade", "finish")
     add_group(cluster)
     expect_formats(cluster, NEW, NEW, NEW)
-    eventually(lambda: cluster.json("status")["groups"][2]["state"] == "open")
+    eventually(lambda: (done := cluster("status", "--json", check=False)).returncode == 0
+               and json.loads(done.stdout)["groups"][2]["state"] == "open")
     cluster("event", "move", "show-0", "--to", 2)
     cluster("backup", "after")
 

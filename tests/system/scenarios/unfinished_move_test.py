@@ -6,7 +6,7 @@ import signal
 from pathlib import Path
 
 import scenario
-from machines import all_ready, bring_up, hold, sell, selling, start, stop
+from machines import bring_up, get_ready, hold, sell, selling, start, stop
 from scenario import PATIENCE_S, eventually, known_issue, promise, within
 
 LEFT_BEHIND = "its files were left behind"
@@ -38,11 +38,11 @@ def call_off(copies, originals):
 
 def promise_that_it_joins(machine, originals):
     machine.start()
-    within(PATIENCE_S, lambda: all_ready(machine, *originals) or any(
+    joined = get_ready([machine, *originals], lambda: any(
         LEFT_BEHIND in original.log() for original in originals))
     promise(not any("its proof is stale" in original.log() for original in originals),
             "the group stopped when a replica returned")
-    assert all_ready(machine, *originals)
+    assert joined
 
 
 def test_a_replica_that_met_the_abandoned_copies_returns_to_a_selling_group():
@@ -127,9 +127,8 @@ def test_originals_that_overrule_their_copies_keep_what_one_peer_has():
         original("vouch", "--yes", "--accept-loss")
     machines = *peers, *originals
     start(*machines)
-    within(PATIENCE_S, lambda: all_ready(*machines) or any(
-        "stopped answering" in machine.log() for machine in machines))
-    promise(all_ready(*machines), "the group stopped as diverged")
+    promise(get_ready(machines, lambda: any("stopped answering" in one.log() for one in machines)),
+            "the group stopped as diverged")
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
 
 
