@@ -14,6 +14,7 @@ A spare of format 3 or 4 must apply entries as 0.3.0 does. But the leader decide
 A first version only logged no entries for the time, which helped a standby that was read less often than every 5 s.
 
 Each flag adds a change to the feeds. With one for each read, a caller that reads the feed until a page is empty would never end. So an entry that has only reads keeps the last entry's time for up to 0.9 s. A write always gets the true time.
+A first version counted that lag as a doubt about the time, which format 4 lacks, so a follower of 0.3.0 aborted. `scenarios.previous_release.a_spare_that_it_restored_gives_out_no_lost_cursor` showed it.
 Flagging only gaps of some length was rejected, since a busy reader would still age the holds.
 
 A leader learns that its group is a spare from its first applied entry. So a restart of all replicas within 5 s counts as time, as it does in any group.

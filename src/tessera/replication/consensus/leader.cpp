@@ -42,11 +42,12 @@ Index Leader::propose(wire::Entry entry, bool keeps_time) {
   const peers::Reading now =
       parts_.roster.time().value_or(peers::Reading{log.last_time(), log.last_doubt_ms()});
   entry.time = std::max(log.last_time(), now.time);
+  const UnixMs latest = std::max(entry.time, now.time + now.doubt_ms);
+  entry.doubt_ms = static_cast<uint32_t>(std::min<UnixMs>(latest - entry.time, UINT32_MAX));
+  // These come after the doubt, which is only about the clocks, and which no earlier format has.
   if (keeps_time && entry.time < log.last_time() + kTellTimeMs) entry.time = log.last_time();
   // Each election would otherwise split the gap that this outage is to leave in the log.
   if (lacks_a_state()) entry.time = log.last_time();
-  const UnixMs latest = std::max(entry.time, now.time + now.doubt_ms);
-  entry.doubt_ms = static_cast<uint32_t>(std::min<UnixMs>(latest - entry.time, UINT32_MAX));
   return append(std::move(entry));
 }
 
