@@ -149,12 +149,17 @@ def stop_a_backup_before_its_leases():
 def test_a_backup_does_not_rely_on_the_lease_of_a_group_that_has_retired():
     cluster, backup = stop_a_backup_before_its_leases()
     # Group 1 cannot reach its heir until the command is gone, so nothing dismisses it.
-    drop(f"ip saddr {ip_of(1, 0)} ip daddr {ip_of(0, 0)}")
+    eventually(lambda: states(cluster) == ["open"] * 3, "the groups' acceptance")
+    its_own = cluster.folder / "its-own.toml"
+    its_own.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(8, 1)))
+    cluster.stop((1, 0))
+    cluster.start(1, 0, file=its_own)
+    cluster.wait_ready()
     retiring = cluster.spawn("retire", "group", "retire", 1, "--config", cluster.file)
     eventually(lambda: states(cluster) == ["open", "closed", "open"], "group 1 to close")
     retiring.kill()
     retiring.wait()
-    drop()
+    shutil.copy(cluster.file, its_own)
     eventually(lambda: states(cluster) == ["open", "retired", "open"], "group 1 to retire")
     # It still answers calls, but none of its files gets through, as if they were being deleted.
     drop(f"ip saddr {ip_of(1, 0)} meta length > 1200")
