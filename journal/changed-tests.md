@@ -280,3 +280,30 @@ Six outside testers (models) read these, without running them. They found the re
 | Three tests of slow disks passed unjudged on a crowded machine | Weaker | Undone. They run alone, with their data in memory, which nobody else has read |
 
 Of the earlier rows, `StaleProofCounts`, the second vouches, `Unproven`, the write-off, the data of 0.2.0, format 3's upgrade, `FarSiteMisses` and `HoldTime` are mended.
+
+### All changes since 0.3.0
+
+A model that made none of them read each changed or removed line of `tests/` and `.ci/` from 6748e4c6 to 1d063316, and the lines that were added inside existing tests. It ran what it restored, and nobody else has read that.
+
+| Weaker | Now |
+|---|---|
+| `BehindSlowLinksAnswersResume`, with 4.5 s | Of seeds 1 to 4, each met the old 3 s, by 22 to 103 ms, and a later one missed it. `BehindSlowLinksOtherCallsWaitOver3sInSomeRunsOnly` demands a seed of each kind |
+| Stalled handshakes, with 256 MiB | They take 174 MiB, and may take 208. The old 80 and 96 MiB are expected failures |
+| `stays_test` without "no writes" | A plain start among earlier releases writes and sends nothing. One without a proof writes exactly once, which is the fix for a stale proof in format 3 |
+| Two tests of clocks | A split of 2 s stops the sale before the switch again, and the restarted replica's view is back. After the switch, an answer's time and a hold's gain have bounds on both sides |
+| `FollowsAChangedBudget`, with a second round | After the first round the log is within its budget too, and short by less than one file (7,808 of 8,192 bytes). The old equality held only through a frame that is gone |
+| The runbooks never copy before they vacate | A scenario does. So do the seeds with `--with copy-before-vacate`: 28 with four moves each passed, and none needed `--accept-loss` |
+| 507ecb09's upper bounds | Under load, six steps give a hold under 500 ms in all, as before. In an idle group they give more, which is an expected failure. An outage must not age a hold, so that old bound is the opposite of the promise |
+| No expected failure for a written-off event in a later group | It is back |
+
+| Still weaker | Why |
+|---|---|
+| `ALongSnapshotOutlasts` excludes a leading source | Such a source is given up after a second, on purpose. `ALeaderThatHandsOverAndStopsStallsNoSnapshot` has that case |
+| `ThatAParcelHadNoRoomFor` gives its pages 6 s, and not 0.5 s | The old form asserted that a call outlives its timeout. A second test now forbids that |
+| `ABitFlippedInACheckpoint` awaits the rejoin | The replica now keeps a needed vote. Meanwhile it must not be ready or apply anything |
+| Half of the rollbacks to a second host take a calm path | It finds the planted bug within the fixed seeds. Rollbacks as such are as many as before |
+| `PassesInAGroupWhoseCommitsTakeSeconds` allows for up to 13 s of outage | The gain is also held to the measured gaps, and a second test with syncs of up to 1.5 s allows nothing |
+| The rolling upgrade starts from 0.3.0, and not 0.2.0 | Only that one is promised. Data and datagrams of 0.2.0 have `older_data_test.py` |
+
+The rest is as strict or stricter, also the rows above that say "Unread": the tests of clocks and agreement forbid the old wrong answers, and the printer's test is still exact.
+`ACandidateWhoseVoteTakesLongest` asserts a miss, but 0.3.0 had no such test.

@@ -38,7 +38,7 @@ def main():
     parser.add_argument("--only", action="append", default=[], choices=list(map(name_of, WEIGHTS)),
                         help="draw from these stories alone")
     parser.add_argument("--with", action="append", default=[], choices=sorted(LEFT_OUT),
-                        dest="put_in", help="a fault that hits a known issue")
+                        dest="put_in", help="a fault that the seeds otherwise leave out")
     parser.add_argument("--logs", type=Path, help="write each seed's steps to this folder instead")
     flags = parser.parse_args()
 

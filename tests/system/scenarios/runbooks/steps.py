@@ -5,8 +5,9 @@ import time
 
 from runbooks.hosts import files_in
 
-# Faults that hit an open row of docs/known-issues.md. `run_runbooks.py --with NAME` puts one in.
-LEFT_OUT = {"every-state-damaged", "copy-before-vacate"}  # Rows 28 and 44.
+# `run_runbooks.py --with NAME` puts one in. The first hits row 28 of docs/known-issues.md, and the
+# second departs from the manual, so `vouch` may refuse a whole copy.
+LEFT_OUT = {"every-state-damaged", "copy-before-vacate"}
 STOPS = signal.SIGKILL, signal.SIGTERM
 
 
