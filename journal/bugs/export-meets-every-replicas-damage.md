@@ -15,6 +15,6 @@ The replica keeps its state, and reports the damage as its background pass would
 | Only end the page early | Three replicas could still lose their states within one timeout |
 | No read ever costs a replica its state | A single order's read is shed at its third refusal, where it now waits for another replica |
 
-A payload that is damaged on every replica makes the export fail as `shed`. A backup still fails, since it [copies one replica's files](every-state-is-damaged.md).
+A payload that is damaged on every replica makes the export fail as `overloaded`. A backup still fails, since it [copies one replica's files](every-state-is-damaged.md).
 
 **Tests.** `scenarios.damaged_footholds.an_export_has_every_payload_if_each_replica_has_another_damaged` and `damage_that_an_export_meets_is_mended`.
