@@ -15,14 +15,18 @@ namespace {
 // Reads one event directly, so that one which is frozen for a move answers too.
 class EventReader final : private AnswerSink {
  public:
-  EventReader(const inventory::Event& event, const inventory::HoldCipher& cipher)
-      : event_(event), cipher_(cipher) {}
+  EventReader(const inventory::Event& event, const inventory::HoldCipher& cipher,
+              state::Backend& backend)
+      : event_(event), cipher_(cipher), backend_(backend) {}
 
   template <class Result, class Command>
   Result read(const Command& command) {
     Bytes buffer;
     inventory::Read(event_, cipher_, {{}, *this, buffer}).run(command);
-    return std::get<Result>(decode<api::Result>(result_).value_or(api::Result{}));
+    const std::optional<api::Result> result = decode<api::Result>(result_);
+    // A page that begins with a damaged payload is refused. This throws what that read has found.
+    if (!result) backend_.verify();
+    return std::get<Result>(result.value_or(api::Result{}));
   }
 
  private:
@@ -31,6 +35,7 @@ class EventReader final : private AnswerSink {
 
   const inventory::Event& event_;
   const inventory::HoldCipher& cipher_;
+  state::Backend& backend_;
   Bytes result_;
 };
 
@@ -63,11 +68,11 @@ void read_stored_orders(const std::filesystem::path& folder, ByteView secret,
   const DraftFolder copy(name);
   std::filesystem::copy(storage::state_folder_of(folder), copy.path(),
                         std::filesystem::copy_options::recursive);
-  service::TicketService service(state::open_rocks_backend(copy.path()), identity->owner.group,
-                                 secret);
+  const std::shared_ptr<state::Backend> backend = state::open_rocks_backend(copy.path());
+  service::TicketService service(backend, identity->owner.group, secret);
   const tenants::Tenants& tenants = service.custody().holdings().tenants;
   for (const api::EventId event : tenants.events()) {
-    EventReader reader(*tenants.seats_of(event), tenants.cipher());
+    EventReader reader(*tenants.seats_of(event), tenants.cipher(), *backend);
     read_event(reader, event, take);
   }
 }
