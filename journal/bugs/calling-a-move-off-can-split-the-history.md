@@ -8,14 +8,17 @@ An outside tester (a model) found it, with the script `last-1`.
 Being a majority, the originals then elected one of their own, which overwrote what the unmoved peers had committed.
 
 **Fix.** Files that have heard of a later line cannot tell whether its copy has sold. So `vouch` refuses them without `--accept-loss`, and like `status` advises moving the copy back.
-If the operator does overrule the copies, the originals wait for all their peers, and help to elect no log that is worse than that of a peer that runs and may vote. So the group keeps whatever any of its disks has.
+If the operator does overrule the copies, the originals wait for all their peers, and help to elect no log that is worse than that of a voter that they have heard. So the group keeps whatever any of its disks has.
+Our first rule left out a peer that could not vote yet, or had been silent for 5 s. A tester (a model) rebooted and stalled the only holder of a sale, and the seat sold again (script `hosts-12`). Now no timer ends that wait, and `status` names the peer.
+It also went by the originals' members, and so left out a peer that the copies had admitted with a new disk (script `hosts-14`). Now a peer counts if its own log gives it a vote.
+Our first runbook also skipped the start at which the originals learn of the later line, which a vouch cannot overrule before (script `hosts-13`).
 
 A copy that has only heard of a later stay in its own line still needs no `--accept-loss`. Its original has booted, and the witnesses cover whatever that did.
 We rejected making every peer a required witness, since one that has lost its disk would block the group for good.
 
 **Cost.** The second vouch takes `--accept-loss` even if the copies sold nothing, since nothing on this host shows that.
 
-**What is left.** With `--vacated` the originals do not wait, and a peer that starts late can still have another history. See [the other form](a-called-off-move-stops-the-group.md).
+**What is left.** With `--vacated` the originals do not wait, and a peer that starts late can still have another history. The rule for elections also lasts only for that run, so originals that restart before they have a leader go by their witnesses alone. See [the other form](a-called-off-move-stops-the-group.md).
 
 **Tests.** In `scenarios.unfinished_move`: `originals_that_were_left_behind_get_no_vouch_but_take_the_copies_files` and `originals_that_overrule_their_copies_keep_what_one_peer_has`.
 Without the rule for elections, the second fails only if the peer that lacks the sale stands first. So `Stays.AVouchThatOverrulesASuccessorElectsNoWorseLogThanAPeers` has that rule.

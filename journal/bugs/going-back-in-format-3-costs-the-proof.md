@@ -6,9 +6,10 @@ An outside tester (a model) found it, with the script `hosts-7`. [Stays in forma
 
 **Cause.** 0.3.0 drops the stays when it next writes its vote record. The peers remember the replica's stay, so it takes that for another copy's.
 
-**Fix.** A start takes the stays from the last vote record that has any. This release never drops them all, so only 0.3.0 writes a record without.
+**Fix.** If the last vote record lacks the replica's own stay or deed, a start takes them from an earlier one. This release never drops those.
+Our first fix brought back the others' stays too. A tester (a model) moved a majority, went back on all five and let 0.3.0 switch to format 4 (script `hosts-11`). The first replica to be upgraded then asked the moved ones for deeds that 0.3.0 had dropped, and never got ready.
 We rejected trusting a proof with no stay. That is also what a volume shows that left under 0.3.0, ran elsewhere under this release and came back rolled back.
 
 **What is left.** Once 0.3.0 has trimmed the log past that record, the stays are gone. A file of their own would keep them, but it would have to follow the log's syncs, for a case that costs only a wait and ends with format 3.
 
-**Tests.** In `scenarios.previous_hosts`: `going_back_and_forth_in_format_3_keeps_the_proof`. `it_keeps_the_proof_after_the_previous_release_has_trimmed_its_log` is expected to fail.
+**Tests.** In `scenarios.previous_hosts`: `going_back_and_forth_in_format_3_keeps_the_proof` and `a_moved_majority_goes_back_and_is_switched_by_the_previous_release`. `it_keeps_the_proof_after_the_previous_release_has_trimmed_its_log` is expected to fail.

@@ -121,12 +121,45 @@ TEST_F(Stays, AVouchThatOverrulesASuccessorElectsNoWorseLogThanAPeers) {
   for (const ReplicaId id : {1, 2}) EXPECT_FALSE(stays.on_answer(id, answer_of(id)));
   const Reach worse(Term{1}, Index{8});
   EXPECT_TRUE(probation.allows(worse));
-  hear(3, {.last = Index{9}, .last_term = Term{1}, .readiness = Readiness::kMayVote});
-  context.now += 1s;
+  hear(3, {.last = Index{9}, .last_term = Term{1}, .readiness = Readiness::kWithheld});
+  EXPECT_EQ(probation.awaited(), 0);
+  context.now += 1h;
   EXPECT_FALSE(probation.allows(worse));
   EXPECT_TRUE(probation.allows({Term{1}, Index{9}}));
-  context.now += 5s;
-  EXPECT_TRUE(probation.allows(worse));
+  EXPECT_EQ(probation.awaited(), only(3));
+}
+
+TEST_F(Stays, AVouchThatOverrulesASuccessorHeedsAVoterThatWasAdmittedSince) {
+  log.save_stays({{0, Incarnation::kFounder, uint64_t{1} << wire::Stay::kLineShift}});
+  context.membership.members[3].incarnation = Incarnation{9};
+  consensus::Stays stays(parts, Proof::kVouched);
+  const consensus::Probation probation(parts, stays, Proof::kVouched);
+  for (const ReplicaId id : {1, 2}) EXPECT_FALSE(stays.on_answer(id, answer_of(id)));
+  hear(3, {.last = Index{9}, .last_term = Term{1}});
+  wire::StayAnswer answer = answer_of(3);
+  answer.voters[3] = Incarnation::kNone;
+  EXPECT_FALSE(stays.on_answer(3, answer));
+  EXPECT_TRUE(probation.allows(log.end()));
+  EXPECT_FALSE(stays.on_answer(3, answer_of(3)));
+  EXPECT_FALSE(probation.allows(log.end()));
+}
+
+TEST_F(Stays, OnlyTheRunThatAskedIsAstrayAndStaysSoWhileItHasNoVote) {
+  consensus::Stays stays(parts, Proof::kNewest);
+  const auto hear_all = [&](Uid asker, bool stray, Incarnation voter) {
+    for (const ReplicaId id : {1, 2, 3, 4}) {
+      wire::StayAnswer answer = answer_of(id);
+      answer.asked_by = asker;
+      answer.stray = stray;
+      answer.voters[0] = voter;
+      EXPECT_FALSE(stays.on_answer(id, answer));
+    }
+    return stays.astray();
+  };
+  EXPECT_FALSE(hear_all({7, 7}, true, Incarnation::kFounder));
+  EXPECT_TRUE(hear_all(context.run, true, Incarnation{9}));
+  EXPECT_TRUE(hear_all(context.run, false, Incarnation{9}));
+  EXPECT_FALSE(hear_all(context.run, false, Incarnation::kFounder));
 }
 
 TEST_F(Stays, AreAllKeptByALearnerWhoseMembersAreOld) {

@@ -1,11 +1,11 @@
 """Machines that run the previous release, which knows less of stays."""
 
 import previous_release_test
-from machines import bring_up, get_ready, hold, sell, selling, start, stop
+from machines import all_ready, bring_up, get_ready, hold, sell, selling, start, stop
 from previous_release_test import OLD
 from put_off_test import closing_soon, promise_few_entries_for_one_hold, raise_a_doubt
 from rig import PROGRAM
-from scenario import PATIENCE_S, eventually, known_issue, promise
+from scenario import PATIENCE_S, eventually, known_issue, promise, within
 
 LEFT_BEHIND = "its files were left behind"
 
@@ -107,6 +107,26 @@ def go_back_and_forth_in_format_3(meanwhile):
 
 def test_going_back_and_forth_in_format_3_keeps_the_proof():
     go_back_and_forth_in_format_3(lambda *_: None)
+
+
+def test_a_moved_majority_goes_back_and_is_switched_by_the_previous_release():
+    cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
+    stop(a, b, c, d, e)
+    machines = a, b, *move(c, d, e)
+    bring_up(*machines)
+    sell(cluster)
+    stop(*machines)
+    run(OLD, *machines)
+    bring_up(*machines)
+    eventually(lambda: cluster("upgrade", "finish", program=OLD, check=False).returncode == 0,
+               "the switch")
+    for machine in machines:
+        machine.stop()
+        run(PROGRAM, machine)
+        machine.start()
+        promise(within(PATIENCE_S, lambda: all_ready(*machines)), f"{machine.name} stops it")
+    promise("conflict" in hold(cluster).stdout, "the sale was lost")
+    assert not any("new incarnation" in machine.log() for machine in machines)
 
 
 def fill_the_log(cluster, machine):

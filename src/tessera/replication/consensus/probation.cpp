@@ -12,8 +12,6 @@ constexpr int kNewTermPatience = 4;
 constexpr int kCopyPatience = 2;
 // A wait of fewer is part of any start, and not worth a word.
 constexpr int kQuietWait = 2;
-// A peer that stalls for less than this still keeps an overruling vouch from dropping its entries.
-constexpr Duration kBetterLogPatience = 5s;
 
 // The original of moved files may sell until every place has recorded their line.
 bool may_hear_witnesses(const Stays& stays) {
@@ -84,14 +82,14 @@ bool Probation::may_acknowledge() const {
 
 // Files that were left behind are no witnesses of what their successors committed, even for each
 // other. A shorter log than a peer's would overwrite that, and split the history.
-bool Probation::allows(Reach end) const {
+ReplicaSet Probation::holders_beyond(Reach end) const {
+  ReplicaSet holders = 0;
   for (ReplicaId id = 0; stays_.overrules() && id < parts_.context.size(); ++id) {
     const wire::Status& status = parts_.roster[id].status;
-    const bool electable =
-        parts_.roster.heard_within(id, kBetterLogPatience) && parts_.roster.would_vote(id);
-    if (electable && end < Reach(status.last_term, status.last)) return false;
+    const bool votes = parts_.roster.votes(id) || contains(stays_.voting(), id);
+    if (votes && end < Reach(status.last_term, status.last)) holders |= only(id);
   }
-  return stays_.confirmed() && reaches_floor(end);
+  return holders & parts_.context.others();
 }
 
 bool Probation::term_spent() const {
@@ -168,6 +166,8 @@ bool Probation::over(Index acknowledged) {
 
 ReplicaSet Probation::awaited() const {
   const peers::Context& context = parts_.context;
+  const ReplicaSet silent = holders_beyond(parts_.log.end()) & ~parts_.roster.all_alive();
+  if (silent != 0 && stays_.confirmed() && !leader_known()) return silent;
   if (!witnesses_ && !stays_.moved()) return 0;
   if (stays_.astray() || context.now < began_ + kQuietWait * context.settings.election_timeout) {
     return 0;

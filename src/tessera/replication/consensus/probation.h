@@ -37,7 +37,9 @@ class Probation {
     return !abstains() && (stays_.confirmed() || !(unproven() || stays_.moved()));
   }
   // Whether it may help to elect a log that ends there.
-  [[nodiscard]] bool allows(Reach end) const;
+  [[nodiscard]] bool allows(Reach end) const {
+    return stays_.confirmed() && reaches_floor(end) && holders_beyond(end) == 0;
+  }
   // Whether it may have voted in this term already.
   [[nodiscard]] bool term_spent() const;
   // Whether it must begin a new term to take part, so that its earlier word can count no more.
@@ -59,6 +61,8 @@ class Probation {
   [[nodiscard]] bool reaches_floor(Reach end) const {
     return !witnesses_ || (floor() && end >= *floor());
   }
+  // If its vouch overrules a successor, the voters that have shown it a better log than that.
+  [[nodiscard]] ReplicaSet holders_beyond(Reach end) const;
   // The best log that it may help to elect, of the peers that it can reach.
   [[nodiscard]] ReplicaId best_witness() const;
   // Whether this replica or a live peer hears a leader.

@@ -225,11 +225,16 @@ bool Stays::on_answer(ReplicaId from, wire::StayAnswer answer) {
     return false;
   }
   if (!answer.knows_lines && lacks_deed(answer.id, answer.incarnation, answer.stays)) return false;
-  note_shunning(answer);
+  // An answer to a stray also goes to the machine that has its place.
+  const bool to_this_run = answer.asked_by == context.run &&
+                           answer.voters.size() == context.size() &&
+                           contains(context.others(), answer.id);
+  if (to_this_run) {
+    note_shunning(answer);
+    if (answer.voters[answer.id] == answer.incarnation) voting_ |= only(answer.id);
+  }
   const bool overturned = learn(answer.stays);
-  if (answer.asked_by == context.run && answer.voters.size() == context.size() &&
-      contains(context.others(), answer.id) && !must_begin_ && !left_behind() &&
-      (!began_ || answer.synced == own())) {
+  if (to_this_run && !must_begin_ && !left_behind() && (!began_ || answer.synced == own())) {
     const std::pair who(answer.id, answer.incarnation);
     answered_[answer.id] = context.now;
     answers_[who] = std::move(answer);
@@ -240,7 +245,12 @@ bool Stays::on_answer(ReplicaId from, wire::StayAnswer answer) {
 
 void Stays::note_shunning(const wire::StayAnswer& answer) {
   const bool was_astray = astray();
-  shunning_ = answer.stray ? shunning_ | only(answer.id) : shunning_ & ~only(answer.id);
+  if (answer.stray) {
+    shunning_ |= only(answer.id);
+  } else if (answer.voters[parts_.context.id] == parts_.context.incarnation) {
+    // Peers may take a replaced machine for its successor while that one is silent.
+    shunning_ &= ~only(answer.id);
+  }
   if (was_astray || !astray()) return;
   parts_.context.observer.note(
       "its peers look for it at another address. If it has been moved or replaced, stop it");

@@ -11,10 +11,9 @@ Recovery::Recovery(CheckpointMeta checkpoint)
 bool Recovery::add(RecordKind kind, Index index, ByteView record) {
   if (kind == RecordKind::kPayload) return true;
   if (kind == RecordKind::kVote) {
-    auto vote = wire::decode_vote(record);
-    // In format 3, release 0.3.0 leaves them out. Its peers still remember this replica's stay.
-    if (vote && vote->stays.empty()) vote->stays = std::move(vote_.stays);
+    const auto vote = wire::decode_vote(record);
     vote_ = vote.value_or(vote_);
+    all_stays_.insert(vote_.stays.begin(), vote_.stays.end());
     solid_ = std::max(solid_, index);
     return vote.has_value();
   }
@@ -53,6 +52,21 @@ bool Recovery::add(RecordKind kind, Index index, ByteView record) {
     entries_.push_back(copy_of(record));
   }
   return true;
+}
+
+// In format 3, release 0.3.0 drops all stays, while peers may remember this replica's. Those of
+// others stay forgotten, since their owners may have lost them for good.
+wire::VoteRecord Recovery::vote(ReplicaId id, Incarnation incarnation) const {
+  wire::VoteRecord record = vote_;
+  for (const wire::Stay& stay : all_stays_) {
+    const auto supersedes = [&](const wire::Stay& kept) {
+      return kept.id == id && kept.incarnation == stay.incarnation;
+    };
+    const bool own =
+        stay.id == id && (stay.is_deed() ? stay.deed() : stay).incarnation == incarnation;
+    if (own && std::ranges::none_of(record.stays, supersedes)) record.stays.push_back(stay);
+  }
+  return record;
 }
 
 void Recovery::add_covered(RecordKind kind, Index index, ByteView record) {

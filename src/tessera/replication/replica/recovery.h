@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "tessera/replication/ports/log.h"
 #include "tessera/replication/ports/observer.h"
@@ -29,7 +30,8 @@ class Recovery {
   [[nodiscard]] const CheckpointMeta& checkpoint() const { return checkpoint_; }
   // Where the log goes on from: the checkpoint, or a later point if the replica is hollow.
   [[nodiscard]] const CheckpointMeta& start() const { return start_; }
-  [[nodiscard]] const wire::VoteRecord& vote() const { return vote_; }
+  // For the replica whose log this is.
+  [[nodiscard]] wire::VoteRecord vote(ReplicaId id, Incarnation incarnation) const;
   void set_proof(Proof proof) { proof_ = proof; }
   [[nodiscard]] Proof proof() const { return proof_; }
   [[nodiscard]] Index solid() const { return solid_; }
@@ -48,6 +50,7 @@ class Recovery {
   CheckpointMeta start_;
   std::string damage_;
   wire::VoteRecord vote_;
+  std::set<wire::Stay, std::greater<>> all_stays_;  // Of every vote record, the latest first.
   Proof proof_ = Proof::kNone;
   Index solid_{};
   std::deque<Bytes> entries_;

@@ -32,7 +32,7 @@ CheckpointMeta start_of(const Recovery& recovery, const Identity& identity) {
 }
 
 // Returns the recovered vote.
-wire::StoredVote load(consensus::RaftLog& log, Recovery& recovery) {
+wire::StoredVote load(consensus::RaftLog& log, Recovery& recovery, const Identity& identity) {
   if (!recovery.log_follows_checkpoint()) log.restart(recovery.start(), true);
   std::deque<consensus::EntryPtr> covered;
   for (auto& records = recovery.covered(); !records.empty(); records.pop_front()) {
@@ -42,8 +42,9 @@ wire::StoredVote load(consensus::RaftLog& log, Recovery& recovery) {
   for (auto& records = recovery.entries(); !records.empty(); records.pop_front()) {
     log.load(hold_record(log, records.front(), log.last() + 1));
   }
-  log.load_vote(recovery.vote(), recovery.solid());
-  return recovery.vote().vote;
+  const wire::VoteRecord record = recovery.vote(identity.id, identity.incarnation);
+  log.load_vote(record, recovery.solid());
+  return record.vote;
 }
 
 }  // namespace
@@ -70,7 +71,7 @@ struct Replica::Parts {
         keeping(context, roster, repair, log, ports.log),
         spare(context, roster, log, keeping),
         node({context, roster, post, log, [this](const auto& entry) { on_named(entry); }},
-             load(log, recovery), recovery.proof()),
+             load(log, recovery, identity), recovery.proof()),
         relay(context, roster, post, pool, identity.run),
         courier(context, post, relay, ports.machine, [this] { return applier.state_stamp(); }),
         duty(context, roster, keeping, relay, courier),
