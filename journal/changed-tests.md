@@ -307,3 +307,19 @@ A model that made none of them read each changed or removed line of `tests/` and
 
 The rest is as strict or stricter, also the rows above that say "Unread": the tests of clocks and agreement forbid the old wrong answers, and the printer's test is still exact.
 `ACandidateWhoseVoteTakesLongest` asserts a miss, but 0.3.0 had no such test.
+
+### After 1d063316
+
+The same model read the others' changes up to cc300316, and those of the disks' pace that were about to follow. It ran their new and turned-round scenarios with injected delays, but for those of slow disks.
+No test that 0.3.0 had became weaker. The rolling upgrades now run alone, with the same load and limits. [Its own changes](bugs/tests-that-could-fail-by-chance.md) have had no second reader.
+
+| Change | Verdict |
+|---|---|
+| `copies_that_met_their_peers_in_turn_leave_no_trace` was turned round, and waits until the copies miss the first peer before it starts the second | Narrower than the expected failure. If the second starts sooner, the copies have heard all at once, and the new expected failure has that case |
+| `going_back_and_forth_in_format_3_keeps_the_proof` was turned round, and waits until all have applied alike | Narrower: no replica is behind at the upgrade. A trimmed log is a new expected failure |
+| `two_old_hosts_of_the_previous_release_stay_behind` was turned round, and tries to hold for 3 s, not 20 | Shorter, but only once both peers have refused both hosts. It gains a reboot and an upgrade |
+| `an_export_has_every_payload` was turned round, with 20 s for 5 | It had never met 5 s. It now checks each payload too |
+| `the_advised_vouch_mends_a_move_that_was_called_off_late` is gone | `vouch` now refuses that step. Two tests with a real sale cover the refusal and both ways out |
+| `AStatedAislePartsSeats` lost the marks `L`, none, `R`, `L`, `R` | A row whose last run has two seats has no case now. It gains several others |
+| `AVouchThatOverrulesASuccessor` waits for ever for a better log, not 5 s | Stricter on safety |
+| The other expected failures that were turned round, and steps that moved into helpers | As strict or stricter |

@@ -4,7 +4,7 @@ A model that wrote none of them read the tests on real processes that are new si
 
 ## The delays
 
-A preloaded library and a patch of Python's `sleep` made them. Neither is in the project. Each pass ran some 210 to 230 scenarios once.
+A preloaded library and a patch of Python's `sleep` made them. Neither is in the project. Each pass ran the 210 to 230 new scenarios once. The older ones passed under the fourth.
 
 | Pass | Delays | Failures |
 |---|---|---|
@@ -26,9 +26,10 @@ The tests of slow disks, the rolling upgrades, `busy_move` and the C++ rigs were
 | `rollback.a_volume_that_returns_to_its_first_host_waits`, in both formats | An election commits an entry, and a receipt then exposes the rollback before the stale proof does | The election timeout is 1.5 s. So it takes a longer pause, but is not impossible |
 | Five checks of readiness, and four of `status` | They looked twice, or once, and an election could come just then | They use the look that they waited for, or wait for a leader |
 
+`left_behind.a_replaced_machine_that_boots_begins_no_term` failed for a fault of the product's. When the successor led and paused, the old machine was advised to `vouch`. That has been mended.
+
 ## What is left
 
-- `left_behind.a_replaced_machine_that_boots_begins_no_term` failed for a fault of the product's. If the successor leads and pauses, the old machine is advised to `vouch`. That takes two elections in one test.
 - The half-switched cluster in `switch_test.py` expects a move to fail for the upgrade's sake. With repeated elections in those seconds, it fails as interrupted instead.
 - `standby_test.py` needs one backup that takes under 4 s, and tries for a minute.
 
