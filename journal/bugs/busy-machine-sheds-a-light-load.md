@@ -14,11 +14,16 @@ With two clusters to a core, three tests of `hosts` shed calls in 19 runs of 36.
 
 **Fix.**
 
-1. Under a light load, a queue of under 50 ms counts only once it has stood for 100 ms. As soon as a client sheds, every queue counts again.
+1. Under a light load, a queue of under 50 ms counts only once it has stood for 100 ms.
 2. The least window is what a link of 20 Mbit/s carries during the leader's sync, of up to 600 ms.
 3. A light load stays light while it is no further ahead than twice the stall that excuses it.
 
+The first two end for a second once a client sheds, or a queue has stood for 500 ms. None holds where clients are so many that they have relays.
+
 The simulator then shed nothing in 48 runs, and the tests of `hosts` in 1 of 18. In that one the clients' own process had stood still for about a second.
+
+**Caused by the first version.** It had the larger window under any load. An outside tester (a model) showed that a rush with syncs of 100 ms then kept a link of 20 Mbit/s flooded, and calls timed out (`disks-2`).
+It also applied to thousands of clients, and `Overload.ARushOnSlowLinksRaises*` missed its limits on 9 seeds of 16, some by far. Before and now it misses narrowly on the same 3.
 
 **Rejected.**
 
@@ -32,4 +37,4 @@ The simulator then shed nothing in 48 runs, and the tests of `hosts` in 1 of 18.
 
 **Limit.** A group cannot tell a client that has stood still from one whose rush begins, so such a client's backlog can still be shed. A leader that runs 0.3.0 keeps the old rules.
 
-**Tests.** `LightLoad.IsNotShed*` and `LightLoad.KeepsItsWindowThroughShortQueues`.
+**Tests.** `LightLoad.IsNotShed*`, `LightLoad.ThatIsTooMuch*` and `LightLoad.KeepsItsWindowThroughShortQueues`.

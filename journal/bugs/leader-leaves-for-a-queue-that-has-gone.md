@@ -9,4 +9,6 @@ The simulator shows that with a queue of 400 ms. It did not show it with crawlin
 
 **Rejected.** Asking that of all three periods was tried. A leader behind a narrow link then stayed, since its queue comes and goes as it is given fewer payloads to keep.
 
+**Limit.** The script below still hands over on 1 seed of 16, which is not traced.
+
 **Test.** `LightLoad.CausesNoHandOverForAQueueThatHasGone`.

@@ -23,9 +23,10 @@ class LightLoad : public Failover {
     }
   }
 
-  size_t shed() {
-    return std::ranges::count(world->clients().history(), channel::Ending::kShed, &Attempt::ending);
+  size_t ended_as(channel::Ending ending) {
+    return std::ranges::count(world->clients().history(), ending, &Attempt::ending);
   }
+  size_t shed() { return ended_as(channel::Ending::kShed); }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, LightLoad, script_seeds(2, {5, 21}));
 
@@ -46,6 +47,25 @@ TEST_P(LightLoad, IsNotShedInAFailoverWithSlowSyncsOnABusyMachine) {
   node(a).kill();
   pass(5s);
   EXPECT_EQ(shed(), 0);
+}
+
+// All that such a link carries passes for a light load.
+TEST_P(LightLoad, ThatIsTooMuchForASlowLinkWithSlowSyncsIsShedInTime) {
+  start_with(50, 500);
+  slow_syncs(100ms);
+  for (const ReplicaId id : world->all()) world->fabric().narrow(node(id).ip(), 2'500'000, 300ms);
+  wait(1s);
+  world->clients().set_load({.calls_per_s = 6000,
+                             .least_payload_bytes = 1000,
+                             .most_payload_bytes = 1000,
+                             .patience = 5s,
+                             .gives_up = true,
+                             .most_open = 100'000});
+  wait(10s);
+  EXPECT_GT(shed(), 0);
+  EXPECT_EQ(ended_as(channel::Ending::kTimedOut), 0);
+  world->clients().set_load({});
+  world->fabric().widen_all();
 }
 
 TEST_P(LightLoad, KeepsItsWindowThroughShortQueues) {

@@ -57,6 +57,16 @@ TEST_F(DiskPaces, WritesThatOnlyAnswerLateLetTheBacklogGrow) {
   EXPECT_EQ(room(), 2 * kMiB);
 }
 
+TEST_F(DiskPaces, ItsOwnCheckpointMakesNoDiskPassForALateOne) {
+  write(kMiB, 100ms);
+  disk.write_latency = 250ms;
+  write(kMiB, 400ms, 500ms);
+  EXPECT_EQ(room(), DiskPace::kLeastBacklogBytes);
+  write(kMiB, 250ms);
+  write(kMiB, 250ms, 300ms);
+  EXPECT_EQ(room(), 4 * kMiB);
+}
+
 TEST_F(DiskPaces, AHiccupIsForgottenWithTheNextWrite) {
   write(4 * kKiB, 1s);
   EXPECT_EQ(room(), DiskPace::kLeastBacklogBytes);

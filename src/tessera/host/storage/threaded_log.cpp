@@ -125,19 +125,29 @@ void ThreadedLog::write_until_stopped() {
 }
 
 // A large write is slow both on a disk that is full and on one that only answers late. A small one
-// tells them apart. One quick answer among late ones is luck, so it only halves the result.
+// tells them apart. One quick answer among late ones is luck, so the result falls slowly.
 Duration ThreadedLog::time_latency(size_t bytes, Duration took) {
   constexpr size_t kSmallWriteBytes = 64 * kKiB;
-  constexpr int kRestPerSmallWrite = 8;
+  constexpr int kRestPerSmallWrite = 16;
   constexpr Duration kLongestRest = 2s;
-  if (bytes > kSmallWriteBytes) {
+  const auto time_small_write = [this] {
     const Instant began = os::now();
-    if (took < LogUsage::kShortWrite || began < next_small_write_) return write_latency_;
     parts_->writer.write_end_again();
-    took = os::now() - began;
-    next_small_write_ = began + took + std::min(kRestPerSmallWrite * took, kLongestRest);
+    return os::now() - began;
+  };
+  const bool is_small = bytes <= kSmallWriteBytes;
+  const bool is_news =
+      took >= LogUsage::kShortWrite && (!is_small || took > write_latency_ * 5 / 4);
+  Duration latency = is_small ? std::min(took, write_latency_) : write_latency_;
+  if (is_news && os::now() >= next_small_write_) {
+    // The first may meet a hiccup, or a throttle that makes each write pay for the one before.
+    const Duration first = is_small ? took : time_small_write();
+    latency =
+        first < LogUsage::kShortWrite ? first : std::min(time_small_write(), std::max(first, took));
+    if (!is_small) paid_ahead_ = std::max(first - latency, 0us);
+    next_small_write_ = os::now() + std::min(kRestPerSmallWrite * latency, kLongestRest);
   }
-  return std::max(took, write_latency_ / 2);
+  return std::max(latency, write_latency_ * 3 / 4);
 }
 
 size_t ThreadedLog::write_part(std::span<QueuedFrame> frames, PacedCheck& older_segments) {
@@ -153,8 +163,9 @@ size_t ThreadedLog::write_part(std::span<QueuedFrame> frames, PacedCheck& older_
     bytes += frames[count].size;
   } while (++count < frames.size() && frames[count].segment == frames[0].segment &&
            os::now() < part_ends);
-  const Duration wrote_for = os::now() - began;
-  const Duration latency = time_latency(bytes, wrote_for);
+  const Duration took = os::now() - began;
+  const Duration wrote_for = took + std::exchange(paid_ahead_, {});
+  const Duration latency = time_latency(bytes, took);
   const Instant written = os::now();
   const Progress synced = parts_->writer.sync();
   const Duration sync_time = os::now() - written;

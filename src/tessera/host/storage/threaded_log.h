@@ -71,7 +71,9 @@ class ThreadedLog final : public Log {
   Duration writing_time_{};
   Duration last_sync_time_{};
   Duration write_latency_{};
-  Instant next_small_write_;  // The writer's own.
+  // The writer's own. The time is what a small write took from a throttle in place of the next.
+  Instant next_small_write_;
+  Duration paid_ahead_{};
   std::thread writer_;
   std::thread marker_;
 };

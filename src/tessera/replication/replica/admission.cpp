@@ -18,7 +18,7 @@ void Admission::on_ordered(const bodies::Body& body) {
   sends_ += body.demand.senders;
   if (body.demand.shed > 0) {
     detour_.on_shed(context_.now);
-    shed_ = context_.now;
+    overloaded_ = context_.now;
   }
   least_pool_wait_ = std::min(least_pool_wait_, context_.now - std::max(body.first_seen, began_));
 }
@@ -60,8 +60,13 @@ Duration Admission::less_detour(Duration queue, wire::Grant& grant) {
   return std::max(queue - detour_.length(), 0us);
 }
 
+bool Admission::has_room() const {
+  return light_ && few_clients() && overloaded_ < context_.now - 2 * kMemory;
+}
+
 // What waits for a sync is in no queue, and a cut that left it no room would starve a light load.
 size_t Admission::least_bytes() const {
+  if (!has_room()) return kLeastBytes;
   const Duration sync_time = Duration(roster_[context_.id].status.strain_us) -
                              roster_.paths().mean_queue_from(roster_.all_alive());
   const Duration counted = std::clamp<Duration>(sync_time, 0us, kLongestSync);
@@ -75,14 +80,14 @@ void Admission::weigh_load(Duration elapsed) {
   const double allowed_s = 2 * shedding_.excuse() / 1.0s;
   burst_s_ = std::clamp<double>(burst_s_ + taken_s - elapsed / 1.0s, 0.0, allowed_s);
   light_ = (bytes_per_s_ < kIdleBytes && best_sends_per_s_ < most_sends_per_s) ||
-           (light_ && burst_s_ < allowed_s);
+           (light_ && few_clients() && burst_s_ < allowed_s);
 }
 
 // A busy machine makes such queues several times a second, and the window would never grow back.
 bool Admission::is_a_hiccup(Duration queue) {
   if (queue <= kTarget) unqueued_ = context_.now;
-  return light_ && shed_ < context_.now - kMemory && queue < Shedding::kShedAfter &&
-         context_.now < unqueued_ + kHiccup;
+  if (context_.now > unqueued_ + kMemory) overloaded_ = context_.now;
+  return has_room() && queue < Shedding::kShedAfter && context_.now < unqueued_ + kHiccup;
 }
 
 void Admission::set_window(Duration queue, bool held_back, Duration commit_time, size_t clients,

@@ -25,7 +25,7 @@ class Admission {
   static constexpr double kGrowth = 1.08;
   // It is never less than this, which the slowest link carries in a heartbeat.
   static constexpr uint32_t kLeastBytes = 64 * kKiB;
-  // Nor less than that link carries during a sync of up to this long.
+  // Nor, while a light load has room, less than that link carries during a sync of up to this long.
   static constexpr Duration kLongestSync = 600ms;
   static constexpr size_t kSlowestBytesPerMs = 2500;
   static constexpr uint32_t kMostBytes = 64 * kMiB;
@@ -53,6 +53,9 @@ class Admission {
   [[nodiscard]] Duration less_detour(Duration queue, wire::Grant& grant);
   [[nodiscard]] Duration less_noise(Duration queue, Duration elapsed, size_t clients,
                                     const wire::Grant& grant);
+  // Thousands hear of a rush late as it is, so their load is not given the benefit of the doubt.
+  [[nodiscard]] bool few_clients() const { return !roster_.grant().grant.relay; }
+  [[nodiscard]] bool has_room() const;
   // For all clients together.
   [[nodiscard]] size_t least_bytes() const;
   void weigh_load(Duration elapsed);
@@ -89,7 +92,8 @@ class Admission {
   Instant queued_ = Instant::min();   // When the queue was last over its target.
   Instant stirred_ = Instant::min();  // When there last was one to speak of.
   Instant unqueued_ = began_;         // When it was last within its target.
-  Instant shed_ = Instant::min();     // When a body last told of calls that were shed.
+  // When calls were last shed, or a queue had stood for long. Then even a light load is too much.
+  Instant overloaded_ = Instant::min();
   Instant cut_ = Instant::min();
   Duration queue_at_cut_{};
   Duration pool_wait_{};

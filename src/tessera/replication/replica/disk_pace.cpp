@@ -50,14 +50,16 @@ bool DiskPace::others_are_quick() {
 
 void DiskPace::poll(const LogUsage& usage, Duration checkpoint_for) {
   const LogUsage before = std::exchange(seen_, usage);
+  if (checkpoint_for == 0us) latency_alone_ = usage.write_latency;
+  // A write that waits behind this replica's own checkpoint shows a disk that is full.
+  const Duration latency = std::min(usage.write_latency, std::max(latency_alone_, kBacklog / 2));
   if (const Duration wrote_for = usage.writing_time - before.writing_time; wrote_for > 0us) {
     // One slow sync is only a hiccup.
     const Duration sync_time = std::min(usage.last_sync_time, before.last_sync_time);
-    const Duration backlog =
-        std::max(kBacklog, kLatenciesPerBacklog * (usage.write_latency + sync_time));
+    const Duration backlog = std::max(kBacklog, kLatenciesPerBacklog * (latency + sync_time));
     const uint64_t bytes = usage.written_bytes - before.written_bytes;
     // A short write is mostly latency, so it shows only how quick the disk is at least.
-    const bool is_short = wrote_for < std::max(LogUsage::kShortWrite, 2 * usage.write_latency);
+    const bool is_short = wrote_for < std::max(LogUsage::kShortWrite, 3 * latency);
     const uint64_t least = is_short ? backlog_bytes_ : kLeastBacklogBytes;
     backlog_bytes_ = std::max<uint64_t>(bytes * backlog / wrote_for, least);
     wrote_at_ = context_.now;

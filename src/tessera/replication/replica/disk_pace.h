@@ -33,6 +33,7 @@ class DiskPace {
   const peers::Roster& roster_;
   LogUsage seen_;
   uint64_t backlog_bytes_ = UINT64_MAX;
+  Duration latency_alone_{};  // Of a write, when there last was no checkpoint.
   bool in_force_ = true;
   Instant rests_until_ = Instant::min();
   Instant wrote_at_ = Instant::min();
