@@ -11,4 +11,6 @@ Doing so only where the catalogue shows an earlier try was rejected, since the c
 
 The gateway also looked for an earlier release's event only if a refused file came with a key (the script `venues-4`). It now does so without one too, as the command line does.
 
-**Tests.** `scenarios.previous_imports.a_repeat_without_a_key_finds_its_event_though_the_file_is_now_refused` and `scenarios.creations.a_repeat_without_a_key_is_unknown_while_a_group_is_down`.
+A wrong token is refused before the call is read, so its 401 or 403 still said "not done", as after a change of tokens between two tries. We found that by reading. It is now unknown for these three operations, as it is for a call with a key. A refusal for want of room was unknown already.
+
+**Tests.** `gateway.guards_test` (`each_operation_needs_the_documented_role`), `scenarios.previous_imports.a_repeat_without_a_key_finds_its_event_though_the_file_is_now_refused` and `scenarios.creations.a_repeat_without_a_key_is_unknown_while_a_group_is_down`.

@@ -46,16 +46,19 @@ class Guards(ClusterTest):
     def test_each_operation_needs_the_documented_role(self) -> None:
         token = self.sale.token or ""
         strangers = [Caller(self.sale.url, t) for t in (None, "x", token[:-1] + "x", token + "0")]
+        repeated_without_a_key = "/v1/events", "/v1/imports", "/v1/events/{event}/archive"
         for (method, path), operation in contract.OPERATIONS.items():
             security = operation.get("security", contract.SPEC["security"])
+            may_be_repeat = method == "POST" and path in repeated_without_a_key
+            outcome = "unknown" if may_be_repeat else "not_done"
             path = re.sub(r"\{\w+\}", "1", path.replace("/v1/events/{event}", self.event))
             for stranger in strangers if security else []:
                 answer = stranger.call(method, path)
-                self.assertEqual(answer.problem, (401, "unauthorized", "not_done"))
+                self.assertEqual(answer.problem, (401, "unauthorized", outcome))
                 self.assertEqual(answer.headers["WWW-Authenticate"], "Bearer")
             if security == [{"operator": []}]:
                 answer = self.sale.call(method, path)
-                self.assertEqual(answer.problem, (403, "forbidden", "not_done"))
+                self.assertEqual(answer.problem, (403, "forbidden", outcome))
             elif not path.endswith("stream"):
                 self.assertNotIn(self.sale.call(method, path).status, (401, 403))
 

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "tessera/frontends/gateway/assets.h"
+#include "tessera/frontends/gateway/catalogue.h"
 #include "tessera/frontends/gateway/cluster_view.h"
 #include "tessera/frontends/gateway/feeds.h"
 #include "tessera/frontends/gateway/metrics.h"
@@ -64,6 +65,15 @@ RequestId read_key(std::string key) {
 client::Operation operation_of(const http::Request& head) {
   using enum client::Operation::Tries;
   return client::Operation(head.method != "GET" && head.idempotency_key ? kKeyed : kFirst);
+}
+
+// A creation or an archiving is repeated without a key, so any call may be a retry.
+Problem refuse_token(const Route& route, const http::Request& head) {
+  const bool repeats =
+      route.serve == serve_create || route.serve == serve_import || route.serve == serve_archive;
+  const client::Operation operation =
+      repeats ? client::Operation(client::Operation::Tries::kKeyed) : operation_of(head);
+  return problem_of(operation.after_look_up(client::rejection(api::Status::kForbidden)));
 }
 
 // What needs no token.
@@ -153,8 +163,7 @@ class Handler final : public http::Handler {
       }
       const Role role = shared_->options.tokens.role_of(head.authorization);
       if (role == Role::kAnyone || role < found.route->role) {
-        const Problem forbidden = problem_of(
-            operation_of(head).after_look_up(client::rejection(api::Status::kForbidden)));
+        const Problem forbidden = refuse_token(*found.route, head);
         return to_response(role == Role::kAnyone ? unauthorized(forbidden) : forbidden);
       }
       return terms_for(found, head, shared_->rooms);
