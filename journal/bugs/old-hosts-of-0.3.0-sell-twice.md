@@ -28,5 +28,7 @@ An old copy of 0.3.0 does not rejoin until it is upgraded or emptied.
 - A successor that goes back to 0.3.0 tells its deed. A peer of 0.3.0 keeps it, and can pass it to the old copy, which then holds the same list as the successor.
 - In format 3, 0.3.0 reads no stays, so it can show no deed. Let a successor go back before A and B have seen it acknowledge anything new. It then sends them what its old copy would, so to refuse the one is to refuse the other.
 
-**Tests.** In `scenarios.previous_hosts`: `two_old_hosts_of_the_previous_release_stay_behind` and `moved_replicas_go_back_to_the_previous_release_and_reboot`. `old_hosts_of_the_previous_release_stay_behind_in_format_3` is expected to fail.
+**Tests.** In `scenarios.previous_hosts`: `two_old_hosts_of_the_previous_release_stay_behind` and `moved_replicas_go_back_to_the_previous_release_and_reboot`.
+Three are expected to fail, one for each form that is left: `old_hosts_stay_behind_beside_two_peers_of_the_previous_release`, `old_hosts_stay_behind_after_their_copies_have_gone_back` and `old_hosts_of_the_previous_release_stay_behind_in_format_3`.
+With one peer of 0.3.0 and no copy that went back, the old hosts stayed behind.
 `Stays.OfThePreviousReleaseCountOnlyWithTheDeedOfTheirLine` has the rule.

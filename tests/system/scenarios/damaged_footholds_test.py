@@ -6,7 +6,7 @@ import os
 import scenario
 from machines import all_ready, bring_up, get_ready, sell, selling, start, stop
 from readiness_test import REJOINS, await_checkpoints, buy_with_payloads, damage_payload, payload
-from scenario import PATIENCE_S, eventually, promise, within
+from scenario import PATIENCE_S, eventually, known_issue, promise, within
 
 FOOTHOLD = "ahead of its state"
 
@@ -39,14 +39,14 @@ def test_two_sound_replicas_that_missed_a_sale_mend_three():
     expect_those_that_missed_a_sale_to_mend_a_damaged_majority(5)
 
 
-def three_that_sell_from_damaged_states():
+def three_that_sell_from_damaged_states(payloads=(0, 1, 2)):
     cluster, machines = selling(3)
     buy_with_payloads(cluster, 3)
     cluster("event", "create", "other", "--grid", "10x100x100", "--timeout", "60s")
     await_checkpoints(machines)
     stop(*machines)
     for machine in machines:
-        damage_payload(machine, machine.place)
+        damage_payload(machine, payloads[machine.place])
     start(*machines)
     eventually(lambda: all("tries its damaged" in machine.log() for machine in machines)
                and all_ready(*machines), "their return")
@@ -104,6 +104,15 @@ def test_an_export_has_every_payload_if_each_replica_has_another_damaged():
             "the export cost a replica its state")
     cluster("event", "pause", "gala")
     cluster("event", "archive", "gala", "--yes", "--force", "--seen", done.stderr.split()[-1])
+
+
+@known_issue
+def test_an_export_names_a_payload_that_is_damaged_on_every_replica():
+    cluster, _ = three_that_sell_from_damaged_states(payloads=(1, 1, 1))
+    done = cluster("event", "export", "gala", "--json", "--timeout", "3s", check=False)
+    assert done.returncode != 0 and payload(1) not in done.stdout, done
+    said = done.stdout.splitlines()[-1:], done.stderr
+    promise("damaged" in str(said), said)
 
 
 def test_damage_that_an_export_meets_is_mended():

@@ -35,12 +35,16 @@ def promise_that_they_stay_behind(cluster, old, unaware):
     stop(*unaware, *old)
 
 
-def move_two_and_sell(log_format):
+def move_two_and_sell(log_format, go_back=False):
     """All are then stopped. A and B lack the sale, and the old C and D have 0.3.0."""
     cluster, (a, b, c, d, e) = selling(flags=("--log-format", log_format))
     stop(a, b, c, d, e)
     copies = move(c, d)
     bring_up(a, b, *copies, e)
+    if go_back:
+        stop(a, *copies)
+        run(OLD, a, *copies)
+        bring_up(a, *copies)
     stop(a, b)
     sell(cluster)
     stop(*copies, e)
@@ -79,11 +83,28 @@ def test_moved_replicas_go_back_to_the_previous_release_and_reboot():
     assert not any("new incarnation" in copy.log() for copy in copies)
 
 
+def promise_no_second_sale(cluster, *machines):
+    start(*machines)
+    promise(hold(cluster, timeout="20s").returncode != 0, "the seat was held again")
+
+
 @known_issue
 def test_old_hosts_of_the_previous_release_stay_behind_in_format_3():
     cluster, (a, b, c, d, _) = move_two_and_sell(3)
-    start(a, b, c, d)
-    promise(hold(cluster, timeout="20s").returncode != 0, "the seat was held again")
+    promise_no_second_sale(cluster, a, b, c, d)
+
+
+@known_issue
+def test_old_hosts_stay_behind_beside_two_peers_of_the_previous_release():
+    cluster, (a, b, c, d, _) = move_two_and_sell(4)
+    run(OLD, a, b)
+    promise_no_second_sale(cluster, a, b, c, d)
+
+
+@known_issue
+def test_old_hosts_stay_behind_after_their_copies_have_gone_back():
+    cluster, (a, b, c, d, _) = move_two_and_sell(4, go_back=True)
+    promise_no_second_sale(cluster, a, b, c, d)
 
 
 def go_back_and_forth_in_format_3(meanwhile):
