@@ -22,3 +22,4 @@ We rejected making every peer a required witness, since one that has lost its di
 
 **Tests.** In `scenarios.unfinished_move`: `originals_that_were_left_behind_get_no_vouch_but_take_the_copies_files` and `originals_that_overrule_their_copies_keep_what_one_peer_has`.
 Without the rule for elections, the second fails only if the peer that lacks the sale stands first. So `Stays.AVouchThatOverrulesASuccessorElectsNoWorseLogThanAPeers` has that rule.
+`Stays.AVouchThatOverrulesASuccessorIsExpectedToForgetThatAtARestart` shows the restart. The first run begins a line and keeps its deed, so the second finds no successor. A fix must store the overruling until the replica has caught up, and none was tried.

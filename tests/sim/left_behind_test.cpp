@@ -192,5 +192,46 @@ TEST_P(LeftBehind, CopiesVoteAgainAtASecondVouch) {
   world.reset();  // The oracle holds them to what their successors have acknowledged.
 }
 
+// The next two are known issues. Each asserts the stop, and then that the manual's step ends it.
+TEST_P(LeftBehind, CopiesAreExpectedToWaitForAWitnessThatIsWipedHalfway) {
+  world->fabric().set_filter({});
+  buy_the_seats();
+  wait(200ms);
+  const Term term = report(b).term;
+  move({c, d, e});
+  node(a).wipe();
+  // B's word is enough to begin a new term, but it is never heard in that term.
+  world->fabric().set_filter([this, term](const Packet& packet, Address /*to*/) {
+    return packet.from.ip == node(b).ip() && is<wire::Testimony>(packet) && report(b).term > term;
+  });
+  start_all();
+  until("a new term", [&] { return report(b).term > term; });
+  node(b).wipe();
+  world->fabric().set_filter({});
+  node(b).start();
+  expect_no_leader_among(world->all());
+  for (const ReplicaId id : {c, d, e}) node(id).kill();
+  start_all();
+  EXPECT_FALSE(seats_are_free());
+}
+
+TEST_P(LeftBehind, CopiesAreExpectedToWaitForAnOldHostThatWaitsForALeader) {
+  world->fabric().set_filter({});
+  move({c});
+  start_all();
+  await_all_ready();
+  buy_the_seats();
+  wait(200ms);
+  move({d, e});
+  start_old_host(c);
+  start_all();
+  expect_no_leader_among(world->all());
+  EXPECT_TRUE(report(c).left_behind);
+  for (const ReplicaId id : {d, e}) EXPECT_EQ(report(id).awaited, only(c));
+  node(c).wipe();
+  node(c).start();
+  EXPECT_FALSE(seats_are_free());
+}
+
 }  // namespace
 }  // namespace tessera::sim

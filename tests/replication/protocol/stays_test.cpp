@@ -129,6 +129,22 @@ TEST_F(Stays, AVouchThatOverrulesASuccessorElectsNoWorseLogThanAPeers) {
   EXPECT_EQ(probation.awaited(), only(3));
 }
 
+// A known issue. Turn the last assertion round once it is mended.
+TEST_F(Stays, AVouchThatOverrulesASuccessorIsExpectedToForgetThatAtARestart) {
+  log.save_stays({{0, Incarnation::kFounder, uint64_t{1} << wire::Stay::kLineShift}});
+  const auto a_run_allows_a_worse_log = [this] {
+    consensus::Stays stays(parts, Proof::kVouched);
+    const consensus::Probation probation(parts, stays, Proof::kVouched);
+    for (const ReplicaId id : {1, 2}) EXPECT_FALSE(stays.on_answer(id, answer_of(id)));
+    EXPECT_TRUE(probation.allows({Term{1}, Index{9}}));
+    log.on_synced(writes);
+    return probation.allows({Term{1}, Index{8}});
+  };
+  hear(3, {.last = Index{9}, .last_term = Term{1}});
+  EXPECT_FALSE(a_run_allows_a_worse_log());
+  EXPECT_TRUE(a_run_allows_a_worse_log());
+}
+
 TEST_F(Stays, AVouchThatOverrulesASuccessorHeedsAVoterThatWasAdmittedSince) {
   log.save_stays({{0, Incarnation::kFounder, uint64_t{1} << wire::Stay::kLineShift}});
   context.membership.members[3].incarnation = Incarnation{9};

@@ -1,0 +1,24 @@
+# Moved copies wait although all replicas run (open)
+
+A developer (a model) found both forms with `tessera-sim --vouched-moves`. In 1,500 seeds they lost no sale. Neither has been shown on real processes, and no fix was built.
+
+## A witness is wiped halfway
+
+**How it showed.** In seed 662, a bare majority had been moved and vouched for, and the others had lost their disks. No leader was elected.
+
+**Cause.** A copy hears its witnesses twice: first for the term that it must leave, and then, in a later term, for the log that it may vote for. Its vouch stands in for lost witnesses only at the first step.
+If a witness that it needs is wiped between the two, it waits for that witness for good. A restart of the copies ends the wait, since they then never hear that witness.
+
+| Option | Verdict |
+|---|---|
+| Let the vouch stand in at the second step too, once all have answered | No. Every copy passes through that state, so it would drop witnesses that still exist, and with them what its original has sold since the vouch |
+| Forget a witness once another disk answers for its place | The likely fix. But testimony does not say which of the two disks is the later, so a late answer could cost a witness that still exists. That needs an argument first |
+
+## A copy and an old host wait for each other
+
+**How it showed.** With `--rollbacks --host-changes`, in seeds 189 and 83, one replica ran on files that an earlier move had left behind. So many others had just been moved that the rest were no majority.
+
+**Cause.** A copy waits until every other place has recorded its line, and by [rule 3](../lines-of-stays.md) an old copy's answer does not count. The old copy rejoins only under a leader.
+The wait has a reason: the old copy's successor may still run somewhere, has not recorded the new lines, and could sell with their originals. To count the old copy would allow that. Only the operator knows that the successor is gone, and says so by emptying the old host, or with `vouch --vacated`.
+
+**Tests.** `LeftBehind.CopiesAreExpectedToWaitForAWitnessThatIsWipedHalfway` and `LeftBehind.CopiesAreExpectedToWaitForAnOldHostThatWaitsForALeader` in the simulator. Each asserts the stop, and that the restart or the emptied host ends it with the sale kept.
