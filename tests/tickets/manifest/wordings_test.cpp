@@ -101,6 +101,29 @@ TEST(Wordings, AStatedAislePartsSeats) {
   EXPECT_SAYS(run_with("Aisle after seat\nS,A,1,4,1"), "does not agree");
 }
 
+TEST(Wordings, AnAislesNumberOrWidthIsNoSeat) {
+  for (const char* column :
+       {"Entry aisle\nS,A,1,6,3", "Nearest aisle\nS,A,1,6,3", "Gangway no\nS,A,1,6,3",
+        "Aisle ID\nS,A,1,6,3", "Aisle\nS,A,1,6,Aisle 3", "Aisle width\nS,A,1,6,1.2"})
+    EXPECT_EQ(runs_of(run_with(column)), "1 2 3 4 5 6") << column;
+}
+
+TEST(Wordings, AnAisleColumnHasOtherWordsForNo) {
+  for (const char* no : {"FALSCH", "FAUX", "☐", "✗", "Middle"}) {
+    EXPECT_EQ(runs_of(singles("Aisle after", {no, "✓", no, no})), "1 2|3 4") << no;
+    EXPECT_EQ(runs_of(singles("Aisle seat", {"✓", no, no, "✓"})), "1 2 3 4") << no;
+  }
+}
+
+// A known issue. Each assertion has today's wrong reading, so it fails once that is mended.
+TEST(Wordings, SomeAisleColumnsAreExpectedToBeMisread) {
+  EXPECT_EQ(runs_of("Section,Row,Seat,Aisle left,Aisle right\n"
+                    "S,A,1,Y,N\nS,A,2,N,Y\nS,A,3,Y,N\nS,A,4,N,Y"),
+            "1 2 3 4");
+  EXPECT_EQ(runs_of(singles("Near aisle", {"Y", "Y", "N", "N", "Y", "Y"})), "1|2 3 4 5|6");
+  EXPECT_SAYS(singles("Aisle seat", {"Y", "N", "Y", "Y", "Y"}), "does not plainly say");
+}
+
 TEST(Wordings, ANumberOfStandingPlacesIsNoSeat) {
   const std::string header = "Section,Row,Seat\nStalls,A,1\n";
   for (const char* lines : {"Floor,GA,500", "Floor,Standing,500", "Floor,G.A.,500\nFloor,G.A.,40"})

@@ -29,6 +29,7 @@ Side side_in(std::string_view heading) {
 }
 
 bool is_marked(std::string_view cell) {
+  if (cell == "✗" || cell == "☐" || among("falsch faux falso middle", folded(cell))) return false;
   return cell == "*" || cell == "+" || (!is_nothing(cell) && !says_no(cell));
 }
 
@@ -46,10 +47,14 @@ bool is_beside(const Line::Rival& aisle, std::span<const std::string> seats) {
     return !names_seat || (side != Side::kBetween &&
                            aisle.cell == (side == Side::kAfter ? seats.back() : seats[0]));
   }
-  const std::vector<std::string> words = words_of(aisle.cell);
+  if (seats.size() < 3 || contains(aisle.heading, {"width"})) return true;
+  std::vector<std::string> words = words_of(aisle.cell);
+  if (words.size() == 2 && among("aisle gangway", words[0])) words.erase(words.begin());
   // The number of the aisle that leads to the seats.
-  if (seats.size() < 3 || (words.size() == 1 && among("aisle aisleno aislenumber aislename gangway",
-                                                      letters_of(aisle.heading))))
+  if (words.size() == 1 &&
+      among("aisle aisleno aislenumber aislename aisleid entryaisle entranceaisle nearestaisle "
+            "gangway gangwayno gangwaynumber",
+            letters_of(aisle.heading)))
     return true;
   return std::none_of(seats.begin() + 1, seats.end() - 1, [&](const std::string& seat) {
     return has_digit(seat) && std::ranges::count(words, folded(seat)) > 0;
