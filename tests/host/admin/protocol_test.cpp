@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "tessera/host/admin/exchange.h"
+#include "tessera/host/admin/names.h"
 #include "tessera/host/admin/responder.h"
 
 namespace tessera::admin {
@@ -143,6 +144,16 @@ TEST_F(Protocol, AnOversizedAnswerBecomesAnError) {
   Exchange status(1, kReplica, GetStatus{});
   round(status);
   EXPECT_NE(answer_of(status).error.find("too large"), std::string::npos);
+}
+
+TEST(Waits, OfACopyThatAllKnowOfAreForABetterLog) {
+  replica::Report report;
+  report.awaited = only(3);
+  report.moved = true;
+  report.readiness = Readiness::kWithheld;
+  EXPECT_TRUE(describe_wait(0, 1, report).starts_with("it waits for replica 3: it is a copy"));
+  report.readiness = Readiness::kMayVote;
+  EXPECT_TRUE(describe_wait(0, 1, report).starts_with("it waits for replica 3, whose log may"));
 }
 
 }  // namespace

@@ -129,6 +129,16 @@ TEST_F(Stays, AVouchThatOverrulesASuccessorElectsNoWorseLogThanAPeers) {
   EXPECT_EQ(probation.awaited(), only(3));
 }
 
+TEST_F(Stays, AVouchForMovedFilesMayOverruleASuccessorThatAnOlderPeerCannotName) {
+  context.format = context.pledged = wire::kStaysFormat - 1;
+  const consensus::Stays stays(parts, Proof::kMoved);
+  for (const ReplicaId id : {1, 2, 3}) hear(id, {.readiness = Readiness::kProven});
+  hear(4, {.readiness = std::nullopt});
+  EXPECT_TRUE(stays.overrules());
+  hear(4, {.readiness = Readiness::kProven});
+  EXPECT_FALSE(stays.overrules());
+}
+
 // A known issue. Turn the last assertion round once it is mended.
 TEST_F(Stays, AVouchThatOverrulesASuccessorIsExpectedToForgetThatAtARestart) {
   log.save_stays({{0, Incarnation::kFounder, uint64_t{1} << wire::Stay::kLineShift}});

@@ -150,6 +150,45 @@ def test_a_moved_majority_goes_back_and_is_switched_by_the_previous_release():
     assert not any("new incarnation" in machine.log() for machine in machines)
 
 
+@known_issue
+def test_a_restart_stops_nothing_after_only_the_moved_replicas_went_back_and_switched():
+    cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
+    stop(a, b, c, d, e)
+    copies = move(c, d, e)
+    bring_up(a, b, *copies)
+    sell(cluster)
+    stop(*copies)
+    run(OLD, *copies)
+    bring_up(*copies)
+    eventually(lambda: cluster("upgrade", "finish", program=OLD, check=False).returncode == 0,
+               "the switch")
+    a.stop()
+    a.start()
+    promise(within(10, lambda: all_ready(a, b, *copies)), "the restart stopped the group")
+
+
+def test_a_move_that_is_called_off_late_keeps_the_sale_of_a_peer_without_stays():
+    cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
+    stop(a, b, c, d, e)
+    run(OLD, a, b)
+    for original in c, d, e:
+        original("vacate")
+    copies = move(c, d, e)
+    bring_up(a, b, *copies)
+    stop(b, copies[0])
+    sell(cluster)
+    stop(a, *copies)
+    for copy in copies:
+        copy("vacate")
+    for original in c, d, e:
+        original("vouch", "--yes")
+    machines = a, b, c, d, e
+    start(*machines)
+    promise(get_ready(machines, lambda: any("stopped answering" in one.log() for one in machines)),
+            "the group stopped as diverged")
+    promise("conflict" in hold(cluster).stdout, "the sale was lost")
+
+
 def fill_the_log(cluster, machine):
     def first_segment():
         return (machine.data / "segments/0000.seg").read_bytes()[:8]

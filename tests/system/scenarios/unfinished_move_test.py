@@ -89,12 +89,17 @@ def test_a_peer_of_copies_that_were_ready_returns_to_originals_that_did_not_wait
         sign in original.log() for sign in signs for original in (c, d, e))), "the group stopped")
 
 
-def call_off_too_late():
+def call_off_too_late(new_disks=False):
     """The copies have sold a seat with one peer. Returns once the originals have been told."""
     cluster, (a, b, c, d, e) = selling()
     stop(a, b, c, d, e)
     copies = move(c, d, e)
     bring_up(a, b, *copies)
+    for copy in copies if new_disks else ():
+        copy.stop()
+        shutil.rmtree(copy.data)
+        bring_up(copy)
+        cluster.wait_ready()
     stop(b, copies[0])
     sell(cluster)
     stop(a, *copies)
@@ -130,6 +135,15 @@ def test_originals_that_overrule_their_copies_keep_what_one_peer_has():
     promise(get_ready(machines, lambda: any("stopped answering" in one.log() for one in machines)),
             "the group stopped as diverged")
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
+
+
+@known_issue
+def test_originals_overrule_copies_that_had_all_rejoined():
+    cluster, peers, originals, _ = call_off_too_late(new_disks=True)
+    for original in originals:
+        original("vouch", "--yes", "--accept-loss")
+    start(*peers, *originals)
+    promise("conflict" in hold(cluster, timeout="10s").stdout, "the group does not answer")
 
 
 def test_a_vacated_copy_beside_a_leader_is_told_how_it_can_start():

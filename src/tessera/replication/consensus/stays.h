@@ -38,8 +38,11 @@ class Stays {
 
   // The operator's word lasts until the replica has caught up, or has heard of a later stay.
   [[nodiscard]] bool vouched() const { return vouched_; }
-  // Whether that word is for files that a successor had left behind, so that peers may hold more.
-  [[nodiscard]] bool overrules() const { return vouched_ && succeeded_; }
+  // Whether that word may be for files that a successor had left behind, so that peers hold more.
+  // A peer that keeps no stays could not tell moved files of one.
+  [[nodiscard]] bool overrules() const {
+    return vouched_ && (succeeded_ || (moved_ && keepers() != parts_.context.others()));
+  }
   [[nodiscard]] bool moved() const { return moved_ && !left_behind(); }
   // Whether another copy of these files has taken their place. Only a new vouch undoes that.
   [[nodiscard]] bool left_behind() const { return !vouched_ && !trusted_ && own().is_hearsay(); }
