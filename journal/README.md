@@ -155,7 +155,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Fifteenth | [independent-check-15](independent-check-15.md) | |
 | Sixteenth | [independent-check-16](independent-check-16.md) | |
 | Seventeenth | [independent-check-17](independent-check-17.md) | |
-| Those for 0.4.0, and where the refused work is kept | [independent-check-21](independent-check-21.md), [independent-check-22](independent-check-22.md) | |
+| Those for 0.4.0, and where the refused work is kept | [independent-check-21](independent-check-21.md), [independent-check-22](independent-check-22.md), [independent-check-23](independent-check-23.md) | |
 
 ## Bugs
 
@@ -705,12 +705,12 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A file that parts the odd and even sides passed as a retry | [file-with-parted-sides-passes-as-a-retry](bugs/file-with-parted-sides-passes-as-a-retry.md) |
 | A foothold cost a replica a state that nobody could give it again | [foothold-costs-the-only-sound-state](bugs/foothold-costs-the-only-sound-state.md) |
 | A full link passed for a longer path, and the window opened again | [full-link-passes-for-a-longer-path](bugs/full-link-passes-for-a-longer-path.md) |
-| In format 3, going back to 0.3.0 and upgrading again costs the proof (open) | [going-back-in-format-3-costs-the-proof](bugs/going-back-in-format-3-costs-the-proof.md) |
+| In format 3, going back to 0.3.0 and upgrading again costs the proof (partly open) | [going-back-in-format-3-costs-the-proof](bugs/going-back-in-format-3-costs-the-proof.md) |
 | A healthy group was called silent for an event that had left it | [healthy-group-is-blamed-for-a-moved-event](bugs/healthy-group-is-blamed-for-a-moved-event.md) |
 | A leader that was held back took itself for deaf | [held-back-leader-takes-itself-for-deaf](bugs/held-back-leader-takes-itself-for-deaf.md) |
 | `--payload=--json --json` was refused | [joined-value-taken-for-a-missing-one](bugs/joined-value-taken-for-a-missing-one.md) |
 | A group of format 3 recorded no stays | [no-stays-in-format-3](bugs/no-stays-in-format-3.md) |
-| Two old hosts that run 0.3.0 still sell a seat twice (open) | [old-hosts-of-0.3.0-sell-twice](bugs/old-hosts-of-0.3.0-sell-twice.md) |
+| Two old hosts that run 0.3.0 sold a seat twice | [old-hosts-of-0.3.0-sell-twice](bugs/old-hosts-of-0.3.0-sell-twice.md) |
 | A copy forgot what its original had sold after the vouch | [original-runs-after-the-vouch](bugs/original-runs-after-the-vouch.md) |
 | An event's own manifest was refused for a total | [own-manifest-is-refused-as-a-total](bugs/own-manifest-is-refused-as-a-total.md) |
 | A paced creation outlived its timeout | [paced-creation-outlives-its-timeout](bugs/paced-creation-outlives-its-timeout.md) |
@@ -731,3 +731,21 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A state that could not be opened cost a needed vote | [unopenable-state-costs-a-vote](bugs/unopenable-state-costs-a-vote.md) |
 | Voters depose a candidate whose own vote is still being synced (open) | [voters-depose-a-candidate-that-syncs](bugs/voters-depose-a-candidate-that-syncs.md) |
 | `vouch` spoilt an identity for 0.2.0 | [vouch-spoils-an-identity-for-0.2.0](bugs/vouch-spoils-an-identity-for-0.2.0.md) |
+| An old host that had booted refused its replica's return | [a-booted-old-host-refuses-its-replica-back](bugs/a-booted-old-host-refuses-its-replica-back.md) |
+| A minority that moved to an address that `replace` had left never voted | [a-minority-moved-to-a-replaced-address-never-votes](bugs/a-minority-moved-to-a-replaced-address-never-votes.md) |
+| A replacement was told to stop when its old host booted | [a-replacement-is-told-to-stop](bugs/a-replacement-is-told-to-stop.md) |
+| A mark that was rolled back was taken for a move | [a-rolled-back-mark-is-taken-for-a-move](bugs/a-rolled-back-mark-is-taken-for-a-move.md) |
+| A light load was shed on a busy machine, and after a failover | [busy-machine-sheds-a-light-load](bugs/busy-machine-sheds-a-light-load.md) |
+| A corrected file got a verdict that its key did not store | [corrected-file-gets-an-unstored-verdict](bugs/corrected-file-gets-an-unstored-verdict.md) |
+| A disk that only answered late was taken for a full one | [late-writes-pass-for-a-full-disk](bugs/late-writes-pass-for-a-full-disk.md) |
+| A leader whose link alone is narrow keeps the lead | [leader-behind-a-narrow-link-stays](bugs/leader-behind-a-narrow-link-stays.md) |
+| A leader handed over for a queue that had gone | [leader-leaves-for-a-queue-that-has-gone](bugs/leader-leaves-for-a-queue-that-has-gone.md) |
+| Moved copies wait although all replicas run (open) | [moved-copies-wait-although-all-run](bugs/moved-copies-wait-although-all-run.md) |
+| Other words for a step, a size or an aisle were ignored | [other-words-for-steps-sizes-and-aisles](bugs/other-words-for-steps-sizes-and-aisles.md) |
+| The repeat of an unknown creation or archiving was called "not done" | [repeat-without-a-key-is-not-done](bugs/repeat-without-a-key-is-not-done.md) |
+| A snapshot still flooded a slow link whose queue was short | [snapshot-floods-a-short-queue](bugs/snapshot-floods-a-short-queue.md) |
+| Holds ended while no running replica had a state | [stateless-leader-ages-holds](bugs/stateless-leader-ages-holds.md) |
+| More tests could fail by chance | [tests-that-could-fail-by-chance](bugs/tests-that-could-fail-by-chance.md) |
+| `touch` on an older segment stopped its replica | [touch-stops-a-replica](bugs/touch-stops-a-replica.md) |
+| `vouch` told a vacated copy that it would catch up | [vouch-promises-a-vacated-copy-a-start](bugs/vouch-promises-a-vacated-copy-a-start.md) |
+| `vouch` sometimes refused a replica of the history that was to stand | [vouch-refuses-the-history-that-stands](bugs/vouch-refuses-the-history-that-stands.md) |
