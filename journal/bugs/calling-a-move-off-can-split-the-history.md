@@ -23,6 +23,7 @@ We rejected making every peer a required witness, since one that has lost its di
 **Cost.** The second vouch takes `--accept-loss` even if the copies sold nothing, since nothing on this host shows that.
 
 **What is left.** With `--vacated` the originals do not wait, and a peer that starts late can still have another history. The rule for elections also lasts only for that run, so originals that restart before they have a leader go by their witnesses alone. See [the other form](a-called-off-move-stops-the-group.md).
+In format 3, if every unmoved replica runs 0.3.0, nobody tells the originals. A seat that only the copies had sold is then held again without warning. `originals_beside_peers_without_stays_are_told_that_their_copies_took_over` is expected to fail.
 If all three copies had rejoined, the best log gives the originals no vote, so no leader comes and nothing says why (script `last-3`). No fix was tried, and `originals_overrule_copies_that_had_all_rejoined` is expected to fail.
 
 **Tests.** In `scenarios.unfinished_move`: `originals_that_were_left_behind_get_no_vouch_but_take_the_copies_files` and `originals_that_overrule_their_copies_keep_what_one_peer_has`.

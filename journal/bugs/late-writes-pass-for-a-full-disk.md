@@ -39,4 +39,6 @@ Overloaded disks of 10 MB/s then committed nothing for 2.3 to 2.7 s, against 0.8
 Behind such a throttle, gaps still pass 500 ms. Writes that take 100 ms at random still cost some calls, and so does a disk that begins to answer late during a checkpoint.
 A log that is over half full still rests during a long checkpoint, also if that is slow for latency alone. The five groups were not timed again beside a real writer.
 
-**Tests.** `slow_disk.a_disk_that_only_answers_late_sheds_nothing`, `DiskPaces.WritesThatOnlyAnswerLateLetTheBacklogGrow` and `ItsOwnCheckpointMakesNoDiskPassForALateOne`. The throttle has none.
+**Tests.** `slow_disk.a_disk_that_only_answers_late_sheds_nothing`, `DiskPaces.WritesThatOnlyAnswerLateLetTheBacklogGrow` and `ItsOwnCheckpointMakesNoDiskPassForALateOne`.
+Two more assert what is left. `AThrottleThatChargesTheNextWriteIsExpectedToPassForAQuickDisk` follows a trace of a real replica, where 4 MiB returned in 1 ms and the next small write took 407 ms.
+`WritesThatAreLateAtRandomAreExpectedToPassForAFullDisk` shows late writes that cut the backlog after a lucky small one. The small writes take the disk's time too, and we did not measure which of the two sheds more.

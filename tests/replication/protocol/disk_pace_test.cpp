@@ -67,6 +67,31 @@ TEST_F(DiskPaces, ItsOwnCheckpointMakesNoDiskPassForALateOne) {
   EXPECT_EQ(room(), 4 * kMiB);
 }
 
+// It asserts the miss. See journal/bugs/late-writes-pass-for-a-full-disk.md.
+TEST_F(DiskPaces, AThrottleThatChargesTheNextWriteIsExpectedToPassForAQuickDisk) {
+  constexpr uint64_t kBytesPerSecond = 10 * kMiB;
+  Duration debt{};
+  const auto write_throttled = [&](uint64_t bytes) {
+    write(bytes, 1ms + std::exchange(debt, Duration(1s) * bytes / kBytesPerSecond));
+  };
+  for (int round = 0; round < 5; ++round) {
+    write_throttled(4 * kMiB);
+    // The log may now take more than the disk writes in a second, where a tenth is meant.
+    EXPECT_GT(room(), kBytesPerSecond);
+    write_throttled(52 * kKiB);
+  }
+}
+
+// It asserts the miss. See journal/bugs/late-writes-pass-for-a-full-disk.md.
+TEST_F(DiskPaces, WritesThatAreLateAtRandomAreExpectedToPassForAFullDisk) {
+  // The small write was lucky. The others take 100 ms on average, whatever their size.
+  disk.write_latency = 20ms;
+  write(4 * kMiB, 20ms);
+  for (const Duration time : {30ms, 50ms, 200ms, 200ms}) write(std::min(room(), 4 * kMiB), time);
+  // The disk would write four times as much in the same time.
+  EXPECT_EQ(room(), kMiB);
+}
+
 TEST_F(DiskPaces, AHiccupIsForgottenWithTheNextWrite) {
   write(4 * kKiB, 1s);
   EXPECT_EQ(room(), DiskPace::kLeastBacklogBytes);

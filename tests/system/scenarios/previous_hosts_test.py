@@ -189,6 +189,31 @@ def test_a_move_that_is_called_off_late_keeps_the_sale_of_a_peer_without_stays()
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
 
 
+@known_issue
+def test_originals_beside_peers_without_stays_are_told_that_their_copies_took_over():
+    cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
+    stop(a, b, c, d, e)
+    run(OLD, a, b)
+    originals = c, d, e
+    for original in originals:
+        original("vacate")
+    copies = move(*originals)
+    bring_up(a, b, *copies)
+    stop(a, b)
+    sell(cluster)
+    stop(*copies)
+    for copy in copies:
+        copy("vacate")
+    for original in originals:
+        original("vouch", "--yes")
+    start(a, b, *originals)
+
+    def told():
+        return any(LEFT_BEHIND in original.log() for original in originals)
+    promise(get_ready((a, b, *originals), told) or told(), "they neither sell nor are told")
+    promise(told() or hold(cluster).returncode != 0, "the seat was held again, with no warning")
+
+
 def fill_the_log(cluster, machine):
     def first_segment():
         return (machine.data / "segments/0000.seg").read_bytes()[:8]
