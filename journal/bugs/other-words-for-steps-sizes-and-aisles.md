@@ -13,10 +13,7 @@ An outside tester (a model) found these in dry runs. Its scripts were `clients-1
 | `101-12` gave 90 seats, and `Stalls odd` had the even seats too | Each has a second reading | Both are refused without a count or a step |
 
 **Faults of that fix.** Another tester (a model) found them, with the scripts `venues-1` to `venues-3`. The first version judged each cell under an aisle's heading by itself. So `Distance to aisle` cut a row into single seats, a tick was taken for an aisle's name, and the aisle `N` for a no.
-Now a row's cells must have one of two patterns, marks beside the aisles or one name for each block, and any other is refused. And since headings for odd sides have no end, a cell that says odd or even is held against its run under any heading.
-
-A third tester (a model, with the script `last-4`) found ordinary columns that this refused or misread. The number of an entry aisle and a width now count as no seat, and `FALSCH`, `☐`, `✗` and `Middle` as a no.
-Three cases are left, in `SomeAisleColumnsAreExpectedToBeMisread`: `Aisle left` and `Aisle right` are judged one at a time and part nothing, `Near aisle` parts the end seats, and flags for a block of one or two seats are refused. The last two have the same cells as a row that means something else.
+The second looked for one of two patterns in a row's cells, and [was replaced too](aisle-columns-were-guessed-at.md). And since headings for odd sides have no end, a cell that says odd or even is held against its run under any heading.
 
 Reading `Odd/Even` = `Y` as a step of 2 was rejected, since the importer refuses what it would have to guess. The cost is that a file which means all seats by `Odd/Even` must now say `both`.
 

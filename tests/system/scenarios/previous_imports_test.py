@@ -187,6 +187,25 @@ def test_a_repeat_without_a_key_finds_its_event_though_the_file_is_now_refused()
     promise((other[0], other[1]["outcome"]) == (400, "not_done"), other)
 
 
+def test_its_event_takes_its_own_file_with_new_lines():
+    cluster, new, old = before_the_switch()
+    own = "Section,Row,From,To,Price,Odd/Even\nStalls,A,1,7,10,Y\n"
+    assert old("POST", "/v1/imports?name=gala", own)[0] == 201
+    assert new("POST", "/v1/imports?name=play", own)[0] == 400
+    for label in "BC":
+        same = new("POST", "/v1/events/gala/imports", own, f"same-{label}")
+        promise(same[0] == 200, same)
+        doubtful = new("POST", "/v1/events/gala/imports", own + f"Stalls,{label},1,7,10,Y\n", label)
+        promise(doubtful[0] == 400 and len(doubtful[1]["errors"]) == 1, doubtful)
+        own += f"Stalls,{label},1,7,10,N\n"
+        Path("venue.csv").write_text(own)
+        added = cluster("event", "add-seats", "gala", "--csv", "venue.csv", check=False)
+        promise(added.returncode == 0, added)
+        cluster("upgrade", "finish")
+    rest = cluster.json("event", "add-seats", "gala", "--csv", "venue.csv", "--dry-run")
+    promise(rest["seats_already_there"] == 21, rest)
+
+
 def a_file_with_another_aisle():
     cluster, new, old = before_the_switch()
     cluster("upgrade", "finish")

@@ -22,9 +22,21 @@ using Venue = std::vector<TruePlace>;
 using Name = std::array<std::string, 3>;
 using Offer = std::map<Name, std::pair<int64_t, api::Money>>;
 
-class Author {
+class Dice {
  public:
-  explicit Author(uint32_t seed) : random_(seed) {}
+  explicit Dice(uint32_t seed) : random_(seed) {}
+
+  int below(size_t bound) { return static_cast<int>(random_() % bound); }
+  bool chance(int percent) { return below(100) < percent; }
+  std::string pick(const Labels& choices) { return choices[below(choices.size())]; }
+
+ private:
+  std::mt19937 random_;
+};
+
+class Author : Dice {
+ public:
+  using Dice::Dice;
 
   Venue draw_venue() {
     Venue venue;
@@ -90,9 +102,6 @@ class Author {
   [[nodiscard]] bool has_shuffled() const { return shuffled_; }
 
  private:
-  int below(size_t bound) { return static_cast<int>(random_() % bound); }
-  bool chance(int percent) { return below(100) < percent; }
-  std::string pick(const Labels& choices) { return choices[below(choices.size())]; }
   api::Money draw_price() { return api::Money{1000} * (2 + below(6)); }
 
   // 0 stands for an aisle.
@@ -150,7 +159,6 @@ class Author {
             fmt::format("{}.00", place.price / 100)};
   }
 
-  std::mt19937 random_;
   bool wide_ = false;
   bool shuffled_ = false;
 };
@@ -214,6 +222,103 @@ TEST(Venues, AreImportedExactlyOrRefused) {
   // Refusing every file, or parting every seat, is no way to pass.
   EXPECT_GT(loaded, kSeeds / 3);
   EXPECT_GT(pairs, seats * 2 / 3);
+}
+
+constexpr int kNoAisle = 99;
+
+struct BlockSeat {
+  int number = 0;
+  int block = 0;
+  // How many seats lie between it and the aisle on each hand.
+  int left = kNoAisle;
+  int right = kNoAisle;
+  int price = 0;
+
+  [[nodiscard]] int nearest() const { return std::min(left, right); }
+};
+using BlockRow = std::vector<BlockSeat>;
+
+// One block is long, since no marks could tell a row of short ones from one block.
+BlockRow draw_blocks(Dice& dice, int blocks, bool labels_jump) {
+  const int longest = dice.below(blocks);
+  const bool has_walls = dice.chance(40);
+  const int dearer = dice.chance(30) ? 5 : 0;
+  BlockRow row;
+  for (int block = 0, number = 1; block < blocks; ++block, number += labels_jump ? 10 : 0) {
+    const int size = block == longest ? 5 + dice.below(4) : 1 + dice.below(5);
+    for (int at = 0; at < size; ++at) {
+      BlockSeat seat{number++, block, has_walls && block == 0 ? kNoAisle : at,
+                     has_walls && block == blocks - 1 ? kNoAisle : size - 1 - at};
+      seat.price = 20 + (seat.nearest() == 0 ? dearer : 0);
+      row.push_back(seat);
+    }
+  }
+  return row;
+}
+
+struct AisleColumn {
+  std::string heading;
+  std::function<std::string(const BlockSeat&)> cell;
+  bool marks_only_ends = true;  // Of blocks, or says the same of all their seats.
+};
+
+AisleColumn draw_aisle_column(Dice& dice) {
+  const Labels words = absl::StrSplit(
+      dice.pick({"Y/N", "yes/", "1/0", "TRUE/FALSE", "x/-", "✓/✗", "WAHR/FALSCH", "Ja/Nein"}), '/');
+  const auto flag = [words](bool is_so) { return words[is_so ? 0 : 1]; };
+  using Seat = const BlockSeat&;
+  const std::vector<AisleColumn> columns{
+      {dice.pick({"Aisle", "Aisle seat", "IsAisle", "On aisle", "Gangway (Y/N)", "Aisle armrest"}),
+       [=](Seat seat) { return flag(seat.nearest() == 0); }},
+      {"Aisle after", [=](Seat seat) { return flag(seat.right == 0); }},
+      {"Aisle before", [=](Seat seat) { return flag(seat.left == 0); }},
+      {"Seat after aisle", [=](Seat seat) { return flag(seat.left == 0); }, false},
+      {dice.pick({"Aisle left,Aisle right", "Aisle right,Aisle left", "Aisle,Aisle"}),
+       [=](Seat seat) { return flag(seat.left == 0) + ',' + flag(seat.right == 0); }},
+      {"Seat type", [](Seat seat) { return seat.nearest() == 0 ? "Aisle" : "Standard"; }},
+      {"Aisle surcharge", [](Seat seat) { return seat.nearest() == 0 ? "5.00" : "0.00"; }},
+      {dice.pick({"Aisle", "Entry aisle"}),
+       [](Seat seat) { return std::to_string(seat.block + 2); }},
+      {"Near aisle", [=](Seat seat) { return flag(seat.nearest() < 2); }, false},
+      {"Seats from aisle", [](Seat seat) { return std::to_string(seat.nearest() + 1); }, false},
+      {"Aisle seat", [](Seat seat) { return seat.nearest() == 0 ? "Tak" : "Nie"; }, false},
+  };
+  return columns[dice.below(columns.size())];
+}
+
+std::string write_blocks(const BlockRow& row, const AisleColumn& column, bool names_blocks) {
+  std::string text = "Section,Row,Seat,Price,Block," + column.heading;
+  for (const BlockSeat& seat : row) {
+    text += fmt::format("\nS,A,{},{},{},{}", seat.number, seat.price, names_blocks ? seat.block : 0,
+                        column.cell(seat));
+  }
+  return text;
+}
+
+// A file with a column about aisles has the runs of one that names each seat's block.
+TEST(Venues, HaveExactlyTheirAislesOrAreRefused) {
+  constexpr uint32_t kSeeds = 10'000;
+  size_t parted_by_marks = 0;
+  for (uint32_t seed = 1; seed <= kSeeds && !HasFailure(); ++seed) {
+    Dice dice(seed);
+    const int blocks = 1 + dice.below(4);
+    const bool labels_jump = dice.chance(20);
+    const bool names_blocks = dice.chance(20);
+    BlockRow row = draw_blocks(dice, blocks, labels_jump);
+    const AisleColumn column = draw_aisle_column(dice);
+    const bool is_sorted = dice.chance(20);
+    if (is_sorted) std::ranges::stable_sort(row, {}, &BlockSeat::price);
+
+    const std::string text = write_blocks(row, column, names_blocks);
+    const bool shows_blocks = blocks == 1 || labels_jump || names_blocks;
+    const bool must_load = shows_blocks && column.marks_only_ends && !is_sorted;
+    if (!must_load && !problems(text).empty()) continue;
+    parted_by_marks += shows_blocks ? 0 : 1;
+    const AisleColumn none{"Note", [](const BlockSeat&) { return ""; }};
+    EXPECT_EQ(runs_of(text), runs_of(write_blocks(row, none, true))) << "seed " << seed << '\n'
+                                                                     << text;
+  }
+  EXPECT_GT(parted_by_marks, kSeeds / 10);
 }
 
 }  // namespace

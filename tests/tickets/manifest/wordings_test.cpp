@@ -86,16 +86,18 @@ TEST(Wordings, AStatedAislePartsSeats) {
   EXPECT_EQ(runs_of(singles("Aisle seat", {"Y", "N", "Y", "Y", "N", "Y"})), "1 2 3|4 5 6");
   EXPECT_EQ(runs_of(singles("Aisle seat", {"1", "0", "1", "1", "0", "1"})), "1 2 3|4 5 6");
   EXPECT_EQ(runs_of(singles("Aisle", {"L", "", "R", "L", "", "R"})), "1 2 3|4 5 6");
+  EXPECT_EQ(runs_of(singles("Seat type", {"Window", "Aisle", "Aisle", "Standard"})), "1 2|3 4");
   for (const char* mark : {"Aisle", "✓", "*", "Ja"})
     EXPECT_EQ(runs_of(singles("IsAisle", {mark, "", mark, mark, ""})), "1 2 3|4 5") << mark;
-  EXPECT_EQ(runs_of(singles("Aisle", {"N", "N", "N", "S", "S", "S"})), "1 2 3|4 5 6");
+  EXPECT_EQ(runs_of(singles("Aisle", {"W", "", "N", "N", "", "E"})), "1 2 3|4 5 6");
   EXPECT_EQ(runs_of(singles("Aisle", {"T", "T", "T"})), "1 2 3");
   EXPECT_EQ(runs_of(singles("Aisle seat", {"Ja", "Nein", "Nein", "Ja"})), "1 2 3 4");
-  EXPECT_SAYS(singles("Distance to aisle", {"0", "1", "2", "3"}), "does not plainly say");
-  for (const char* column : {"Aisle\nS,A,1,7,after 4", "Aisle\nS,A,1,7,4/5", "Aisle at\nS,A,1,7,4"})
+  for (const char* column :
+       {"Aisle\nS,A,1,7,after 4", "Aisle\nS,A,1,7,4/5", "Aisle at\nS,A,1,7,4",
+        "Aisle\nS,A,1,7,centre", "Centre aisle\nS,A,1,7,yes", "Aisle after\nS,A,1,7,D"})
     EXPECT_SAYS(run_with(column), "does not agree");
   EXPECT_EQ(problems(run_with("Aisle,Aisle seats\nS,A,1,7,4,1 & 7")), "");
-  EXPECT_EQ(runs_of(singles("Gangway", {"1", "1", "2", "2"})), "1 2|3 4");
+  EXPECT_EQ(problems(run_with("Aisle left,Aisle side,Aisle\nS,A,1,7,Y,Right,Both")), "");
   EXPECT_EQ(runs_of(run_with("Aisle after seat\nS,A,1,2,2\nS,A,3,4,")), "1 2|3 4");
   EXPECT_SAYS(run_with("Aisle after seat\nS,A,1,4,2"), "does not agree");
   EXPECT_SAYS(run_with("Aisle after seat\nS,A,1,4,1"), "does not agree");
@@ -115,13 +117,74 @@ TEST(Wordings, AnAisleColumnHasOtherWordsForNo) {
   }
 }
 
-// A known issue. Each assertion has today's wrong reading, so it fails once that is mended.
-TEST(Wordings, SomeAisleColumnsAreExpectedToBeMisread) {
-  EXPECT_EQ(runs_of("Section,Row,Seat,Aisle left,Aisle right\n"
-                    "S,A,1,Y,N\nS,A,2,N,Y\nS,A,3,Y,N\nS,A,4,N,Y"),
-            "1 2 3 4");
-  EXPECT_EQ(runs_of(singles("Near aisle", {"Y", "Y", "N", "N", "Y", "Y"})), "1|2 3 4 5|6");
-  EXPECT_SAYS(singles("Aisle seat", {"Y", "N", "Y", "Y", "Y"}), "does not plainly say");
+TEST(Wordings, MarksAtTheEndsOfBlocksChangeNothing) {
+  for (const char* heading : {"Aisle", "Aisle seat", "Near aisle", "Aisle armrest"}) {
+    EXPECT_EQ(runs_of(singles(heading, {"Y", "N", "N", "Y"})), "1 2 3 4") << heading;
+    EXPECT_EQ(runs_of(singles(heading, {"Y", "Y"})), "1 2") << heading;
+  }
+  EXPECT_EQ(runs_of(singles("Aisle surcharge", {"5.00", "0.00", "0.00", "5.00"})), "1 2 3 4");
+  EXPECT_EQ(runs_of(singles("Aisle left,Aisle right", {"Y,N", "N,N", "N,Y"})), "1 2 3");
+  for (const std::string blocks : {"Block", "Run"}) {
+    EXPECT_EQ(runs_of(singles(blocks + ",Aisle seat", {"a,Y", "a,N", "a,Y", "b,Y", "b,Y", "c,Y"})),
+              "1 2 3|4 5|6");
+    EXPECT_EQ(runs_of(singles(blocks + ",Entry aisle", {"a,1", "a,1", "a,1", "b,2", "b,2"})),
+              "1 2 3|4 5");
+  }
+}
+
+TEST(Wordings, AnAisleColumnThatLeavesAPairInDoubtIsRefused) {
+  for (const auto& [heading, cells] : Cases{{"Aisle left,Aisle right", "Y,N N,Y Y,N N,Y"},
+                                            {"Aisle,Aisle", "Y,N N,Y Y,N N,Y"},
+                                            {"Near aisle", "Y Y N N Y Y"},
+                                            {"Aisle seat", "Y N Y Y Y"},
+                                            {"Aisle seat", "N N Y N N"},
+                                            {"Aisle seat", "1 1 1"},
+                                            {"Aisle", "Y Y Y"},
+                                            {"Aisle", "N N N S S S"},
+                                            {"Aisle right", "Y N N Y"},
+                                            {"Aisle after", " Middle  "},
+                                            {"Aisle after", " ✗  "},
+                                            {"Aisle position", "Middle Middle Middle"},
+                                            {"Gangway", "1 1 2 2"},
+                                            {"Aisle at", "2 2 2 2"},
+                                            {"Aisle at", "2   "},
+                                            {"Distance to aisle", "0 1 2 3"},
+                                            {"Seats from aisle", "0 1 1 0"},
+                                            {"Aisle after", "NIE TAK NIE NIE"},
+                                            {"Seat after aisle", "N N Y N"},
+                                            {"Notes", " aisle  "}}) {
+    EXPECT_SAYS(singles(heading, absl::StrSplit(cells, ' ')), "does not plainly say");
+  }
+  EXPECT_EQ(problems("Section,Row,Seat,Aisle after\nS,A,4,\nS,A,3,\nS,A,2,Y\nS,A,1,"),
+            "line 4: the column \"Aisle after\" does not plainly say whether there is an aisle "
+            "between the seats \"3\" and \"2\"; delete it, and mark any aisle by a change in a "
+            "column \"run\"\n");
+}
+
+// Release 0.3.0 ignored these columns, and made the event of the others.
+TEST(Wordings, AnEventTakesItsOwnFileThoughAColumnIsNowRefused) {
+  const auto after = [](const std::string& own, const std::string& file) {
+    const api::Manifest event = load(own);
+    return problems(file, options_for_adding_to(event));
+  };
+  const std::string run = run_with("Note\nS,A,1,7,");
+  for (const auto& [heading, cell] :
+       Cases{{"Odd/Even", "Y"}, {"No. Seats", "4"}, {"From 2", "9"}, {"Aisle at", "4"}}) {
+    const std::string own = run_with(heading + "\nS,A,1,7," += cell);
+    ASSERT_NE(problems(own), "");
+    EXPECT_EQ(after(run, own), "");
+    EXPECT_EQ(after(run, own + "\nS,B,1,7,"), "");
+    EXPECT_EQ(after(run, own + "\nS,B,1,7," += cell).substr(0, 7), "line 3:");
+    EXPECT_EQ(after(run, run_with(heading + "\nS,A,1,8," += cell)).substr(0, 7), "line 2:");
+  }
+  const std::string seats = singles("Note", {"", "", "", ""});
+  const std::string near = singles("Near aisle", {"Y", "Y", "N", "Y"});
+  EXPECT_EQ(after(seats, near + "\nS,B,1,Y\nS,B,2,N"), "");
+  EXPECT_EQ(after(seats, near + "\nS,B,1,Y\nS,B,2,Y\nS,B,3,N").substr(0, 7), "line 7:");
+  // A doubt about a heading is one about each new place too.
+  const std::string pool = "Section,Capacity\nFloor,50";
+  EXPECT_EQ(after(pool, "Section,Capacity (rough)\nFloor,50"), "");
+  EXPECT_EQ(after(pool, "Section,Capacity (rough)\nFloor,60").substr(0, 7), "line 1:");
 }
 
 TEST(Wordings, ANumberOfStandingPlacesIsNoSeat) {

@@ -1,134 +1,229 @@
 #include "tessera/tickets/manifest/aisles.h"
 
-#include <absl/container/flat_hash_set.h>
-#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 
+#include "tessera/base/codec.h"
+#include "tessera/tickets/manifest/aisle_words.h"
+#include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/text.h"
 
 namespace tessera::manifest {
 namespace {
 
+// One more is refused.
 constexpr size_t kMaxAisleColumns = 4;
 
-// Where a heading puts the aisle. A seat that is just "on the aisle" may have it on either hand.
-enum class Side : uint8_t { kBefore, kAfter, kBetween, kEither };
-
-bool contains(std::string_view heading, std::initializer_list<absl::string_view> parts) {
-  const std::string text = folded(heading);
-  return std::ranges::any_of(parts,
-                             [&](absl::string_view part) { return absl::StrContains(text, part); });
-}
-
-Side side_in(std::string_view heading) {
-  if (contains(heading, {"after", "follow"})) return Side::kAfter;
-  if (contains(heading, {"before", "preced"})) return Side::kBefore;
-  return contains(heading, {"between", "break", "gap"}) ? Side::kBetween : Side::kEither;
-}
-
-bool is_marked(std::string_view cell) {
-  if (cell == "✗" || cell == "☐" || among("falsch faux falso middle", folded(cell))) return false;
-  return cell == "*" || cell == "+" || (!is_nothing(cell) && !says_no(cell));
-}
+enum class Verdict : uint8_t { kAdjoin, kApart, kInDoubt };
 
 }  // namespace
 
-bool names_an_aisle(std::string_view heading) { return contains(heading, {"aisle", "gangway"}); }
-
-bool is_beside(const Line::Rival& aisle, std::span<const std::string> seats) {
-  if (seats.empty() || !is_marked(aisle.cell)) return true;
-  const Side side = side_in(aisle.heading);
-  if (side != Side::kEither) {
-    // In a run, 1 may be the seat.
-    const bool names_seat = has_digit(aisle.cell) ? aisle.cell != "1" || seats.size() > 1
-                                                  : std::ranges::count(seats, aisle.cell) > 0;
-    return !names_seat || (side != Side::kBetween &&
-                           aisle.cell == (side == Side::kAfter ? seats.back() : seats[0]));
+// Seats are known by their places in the file's row. Those that only the event has come last.
+class Aisles::Review {
+ public:
+  Review(const Aisles& row, std::span<const api::Row> runs,
+         std::span<const api::Row* const> present)
+      : seats_(row.seats_) {
+    for (const api::Row& run : runs) {
+      for (const std::string& seat : run.seats) {
+        joins_last_.push_back(&seat != run.seats.data());
+        labels_.push_back(as_counted(seat));
+      }
+    }
+    for (const api::Row* run : present) {
+      for (const std::string& seat : run->seats) labels_.push_back(as_counted(seat));
+    }
+    for (size_t seat = 0; seat < labels_.size(); ++seat) {
+      if (const auto counter = counter_of(seat)) by_label_.try_emplace(key_of(*counter), seat);
+    }
+    is_flagged_.resize(labels_.size());
+    for (const Cells& cells : row.columns_) read(cells);
   }
-  if (seats.size() < 3 || contains(aisle.heading, {"width"})) return true;
-  std::vector<std::string> words = words_of(aisle.cell);
-  if (words.size() == 2 && among("aisle gangway", words[0])) words.erase(words.begin());
-  // The number of the aisle that leads to the seats.
-  if (words.size() == 1 &&
-      among("aisle aisleno aislenumber aislename aisleid entryaisle entranceaisle nearestaisle "
-            "gangway gangwayno gangwaynumber",
-            letters_of(aisle.heading)))
-    return true;
-  return std::none_of(seats.begin() + 1, seats.end() - 1, [&](const std::string& seat) {
-    return has_digit(seat) && std::ranges::count(words, folded(seat)) > 0;
-  });
-}
 
-void Aisles::add(const Line& line, std::span<const Stretch> stretches) {
-  if (std::ranges::count(line.rivals, Column::kRun, &Line::Rival::column) == 0) return;
-  const auto seat = static_cast<uint32_t>(seats_.size());
-  seats_.emplace_back(stretches.size() - 1, stretches.back().row.seats.size());
+  // Of a seat that would adjoin the one before it. For a doubt it also gives the column.
+  [[nodiscard]] std::pair<Verdict, std::string_view> judge(size_t second) const {
+    std::pair verdict{Verdict::kAdjoin, std::string_view()};
+    for (const Marks& marks : columns_) {
+      const Verdict own = judge(marks, second - 1, second);
+      if (own == Verdict::kApart) return {own, {}};
+      if (own == Verdict::kInDoubt) verdict = {own, marks.heading};
+    }
+    return verdict;
+  }
+
+ private:
+  struct Marks {
+    std::string_view heading;
+    AisleKind kind{};
+    std::vector<std::string_view> cells;  // Empty where the seat has no mark.
+
+    [[nodiscard]] bool has(size_t seat) const { return !cells[seat].empty(); }
+  };
+  using Key = std::tuple<std::string_view, std::string_view, char, int64_t>;
+
+  void read(const Cells& column) {
+    Marks& marks = columns_.emplace_back(
+        Marks{column.heading, aisle_kind_of(column.heading),
+              std::vector<std::string_view>(column.by_seat.begin(), column.by_seat.end())});
+    marks.cells.resize(seats_.size());
+    keep_marks(marks.cells);
+    marks.cells.resize(labels_.size());
+    // Both ends of a row cannot have their aisle on the same hand.
+    if (marks.kind == AisleKind::kHand && is_tick(marks.cells[0]) &&
+        is_tick(marks.cells[seats_.size() - 1]) && joins_last_.back() && joins_last_[1])
+      marks.kind = AisleKind::kPlaced;
+    if (std::all_of(marks.cells.begin(), marks.cells.begin() + std::ssize(seats_),
+                    [](std::string_view cell) { return !cell.empty(); }))
+      return;
+    for (size_t seat = 0; seat < seats_.size(); ++seat) {
+      if (marks.has(seat)) is_flagged_[seat] = true;
+    }
+  }
+
+  [[nodiscard]] std::optional<Counter> counter_of(size_t seat) const {
+    const auto number = number_in(labels_[seat]);
+    return number || labels_[seat].empty() ? number : letter_in(labels_[seat]);
+  }
+  static Key key_of(const Counter& counter, int64_t further = 0) {
+    return {counter.prefix, counter.suffix, counter.alphabet, counter.value + further};
+  }
+
+  // The seat that is listed on the side of `seat` where its neighbour is not.
+  [[nodiscard]] std::optional<size_t> listed_beyond(size_t seat, size_t neighbour) const {
+    const size_t other = 2 * seat - neighbour;
+    return other < seats_.size() ? std::optional(other) : std::nullopt;
+  }
+
+  // The seat on that side, also if it has another tier or the lines were sorted by price.
+  [[nodiscard]] std::optional<size_t> beyond(size_t seat, size_t neighbour) const {
+    const std::optional<size_t> listed = listed_beyond(seat, neighbour);
+    if (listed && joins_last_[std::max(seat, *listed)]) return listed;
+    const auto own = counter_of(seat);
+    const auto other = counter_of(neighbour);
+    if (!own || !other || !own->like(*other)) return std::nullopt;
+    const auto found = by_label_.find(key_of(*own, own->value - other->value));
+    return found == by_label_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  // The same, unless the file shows by other means that the seat's block ends there.
+  [[nodiscard]] std::optional<size_t> beyond_in_block(size_t seat, size_t neighbour) const {
+    const std::optional<size_t> other = beyond(seat, neighbour);
+    const bool is_in_block = other && *other < seats_.size() && seats_[*other].is_single &&
+                             seats_[*other].block == seats_[seat].block;
+    return is_in_block ? other : std::nullopt;
+  }
+
+  [[nodiscard]] Verdict judge(const Marks& marks, size_t first, size_t second) const {
+    if (!marks.has(first) && !marks.has(second)) return Verdict::kAdjoin;
+    if (marks.kind == AisleKind::kAfter) return judge_side(marks, first, second);
+    if (marks.kind == AisleKind::kBefore) return judge_side(marks, second, first);
+    if (marks.kind == AisleKind::kPlaced) return Verdict::kInDoubt;
+    const auto is_closed = [&](size_t seat, size_t neighbour) {
+      const std::optional<size_t> other = beyond_in_block(seat, neighbour);
+      return marks.has(seat) && other && !marks.has(*other);
+    };
+    // As in N Y Y N, where the aisle can be nowhere else.
+    if (marks.kind == AisleKind::kBeside && is_closed(first, second) && is_closed(second, first))
+      return Verdict::kApart;
+    return points_away(marks, first, second) && points_away(marks, second, first)
+               ? Verdict::kAdjoin
+               : Verdict::kInDoubt;
+  }
+
+  // A mark on `near` would put the aisle between the two, and one on `far` would not.
+  [[nodiscard]] Verdict judge_side(const Marks& marks, size_t near, size_t far) const {
+    for (const size_t seat : {near, far}) {
+      const std::string_view cell = marks.cells[seat];
+      if (marks.has(seat) && !is_tick(cell) && as_counted(cell) != labels_[seat])
+        return Verdict::kInDoubt;
+    }
+    // Where the labels fall, "after" may go by the lines or by the labels.
+    const auto [first, second] = std::minmax(near, far);
+    if (distance(labels_[first], labels_[second]).value_or(0) < 0)
+      return marks.has(near) || beyond_in_block(far, near) ? Verdict::kInDoubt : Verdict::kAdjoin;
+    return marks.has(near) ? Verdict::kApart : Verdict::kAdjoin;
+  }
+
+  // Whether the seat's mark, if any, is not for an aisle on its neighbour's side.
+  [[nodiscard]] bool points_away(const Marks& marks, size_t seat, size_t neighbour) const {
+    if (!marks.has(seat)) return true;
+    const std::string_view cell = marks.cells[seat];
+    const IsSeat is_number = [](const std::string& word) { return has_digit(word); };
+    const bool is_shared = marks.cells[neighbour] == cell;
+    const auto describes = [&] { return describes_an_aisle(marks.heading, cell, is_number); };
+    if (const std::optional<size_t> other = beyond_in_block(seat, neighbour)) {
+      if (marks.kind == AisleKind::kBeside && marks.has(*other) && !marks.has(neighbour))
+        return true;
+      return is_shared && marks.cells[*other] == cell && describes();
+    }
+    if (!is_tick(cell) && (has_digit(cell) || words_of(cell).size() > 1) && !describes())
+      return false;
+    if (!is_flagged_[neighbour] || beyond_in_block(neighbour, seat)) return true;
+    // Two marked seats may be a block of two, or lie across an aisle with others left out.
+    std::optional<size_t> outer = beyond(seat, neighbour);
+    if (!outer) outer = listed_beyond(seat, neighbour);
+    return !outer || is_flagged_[*outer];
+  }
+
+  std::span<const Listed> seats_;
+  std::vector<std::string> labels_;  // As they are counted in.
+  std::vector<bool> joins_last_;
+  std::map<Key, size_t> by_label_;
+  std::vector<Marks> columns_;
+  std::vector<bool> is_flagged_;  // In some column that does not mark the whole row.
+};
+
+void Aisles::add(const Line& line, bool is_single, bool is_settled) {
+  const size_t seat = seats_.size();
+  const Checksum block =
+      is_single ? checksum_of(encode(line[Column::kRun], folded(line.part))) : Checksum{};
+  seats_.push_back({block, static_cast<uint32_t>(line.number), is_single, is_settled});
   for (const Line::Rival& rival : line.rivals) {
-    if (rival.column != Column::kRun) continue;
-    const bool marked = is_marked(rival.cell);
-    if (const Side side = side_in(rival.heading); side != Side::kEither) {
-      if (marked && side != Side::kAfter) after_aisles_.push_back(seat);
-      if (marked && side != Side::kBefore) after_aisles_.push_back(seat + 1);
-      continue;
+    if (!is_single || rival.column != Column::kRun) continue;
+    // A header may have one heading twice.
+    auto column = std::ranges::find_if(columns_, [&](const Cells& cells) {
+      return cells.heading == rival.heading && cells.by_seat.size() <= seat;
+    });
+    if (column == columns_.end()) {
+      if (rival.cell.empty() || columns_.size() > kMaxAisleColumns) continue;
+      column = columns_.insert(column, {std::string(rival.heading)});
     }
-    std::vector<Streak>& streaks =
-        marks_.try_emplace(std::string(rival.heading), Marks{line.number}).first->second.streaks;
-    if (marks_.size() > kMaxAisleColumns)
-      throw BadLine("too many columns are about aisles; delete those that should not count");
-    const Checksum cell = checksum_of(bytes_of(folded(rival.cell)));
-    if (streaks.empty() || streaks.back().cell != cell) streaks.push_back({cell, marked, seat});
-    ++streaks.back().count;
+    column->by_seat.resize(seat);
+    column->by_seat.emplace_back(rival.cell.substr(0, api::kMaxLabelBytes + 1));
   }
 }
 
-// As "1 1 1 2 2": each name has some seats, side by side. But "N N Y Y" are flags.
-std::optional<std::vector<uint32_t>> Aisles::read_as_names(std::span<const Streak> streaks) {
-  if (streaks.size() > 1 && !std::ranges::all_of(streaks, &Streak::is_marked) &&
-      read_as_flags(streaks))
-    return std::nullopt;
-  std::vector<uint32_t> starts;
-  absl::flat_hash_set<uint64_t> names;
-  for (const Streak& streak : streaks) {
-    if ((streak.count < 2 && streaks.size() > 1) || !names.insert(streak.cell.value).second)
-      return std::nullopt;
-    starts.push_back(streak.first);
-  }
-  return starts;
-}
-
-// As "Y N Y Y N": an aisle has one seat on each side, so no three in a row are marked.
-std::optional<std::vector<uint32_t>> Aisles::read_as_flags(std::span<const Streak> streaks) {
-  std::vector<uint32_t> starts;
-  uint32_t marked = 0;
-  for (const Streak& streak : streaks) {
-    marked = streak.is_marked ? marked + streak.count : 0;
-    if (marked > 2) return std::nullopt;
-    if (marked == 2) starts.push_back(streak.first + streak.count - 1);
-  }
-  return starts;
-}
-
-void Aisles::finish(std::span<Stretch> stretches, Import& import) const {
-  std::vector<uint32_t> starts = after_aisles_;
-  for (const auto& [heading, marks] : marks_) {
-    auto found = read_as_names(marks.streaks);
-    if (!found) found = read_as_flags(marks.streaks);
-    if (found) {
-      starts.insert(starts.end(), found->begin(), found->end());
-      continue;
+std::vector<api::Row> Aisles::part(std::vector<api::Row> runs,
+                                   std::span<const api::Row* const> present, Import& import) const {
+  if (columns_.empty()) return runs;
+  const Review review(*this, runs, present);
+  std::vector<api::Row> parts;
+  size_t seat = 0;
+  bool has_doubted = false;
+  for (api::Row& run : runs) {
+    for (size_t at = 0; at < run.seats.size(); ++at, ++seat) {
+      const auto [verdict, heading] = at > 0 && seats_[seat].is_single
+                                          ? review.judge(seat)
+                                          : std::pair{Verdict::kAdjoin, std::string_view()};
+      const bool is_new_pair = at > 0 && !seats_[seat].is_settled && !seats_[seat - 1].is_settled;
+      const bool has_too_many = columns_.size() > kMaxAisleColumns;
+      if (is_new_pair && (verdict == Verdict::kInDoubt || has_too_many) &&
+          !std::exchange(has_doubted, true)) {
+        doubt(import, seats_[seat].line,
+              has_too_many
+                  ? "too many columns are about aisles; delete those that should not count"
+                  : fmt::format("the column {} does not plainly say whether there is an aisle "
+                                "between the seats {} and {}; delete it, and mark any aisle by a "
+                                "change in a column \"run\"",
+                                quoted(heading), quoted(run.seats[at - 1]), quoted(run.seats[at])));
+      }
+      if (at == 0 || verdict == Verdict::kApart) parts.push_back({run.label, run.tier});
+      parts.back().seats.push_back(run.seats[at]);
     }
-    doubt(import, marks.line,
-          fmt::format("the column {} does not plainly say where this row's aisles are; delete or "
-                      "rename it, and mark any aisle by a change in a column \"run\"",
-                      quoted(heading)));
   }
-  for (const uint32_t seat : starts) {
-    if (seat < seats_.size())
-      stretches[seats_[seat].first].part_starts.push_back(seats_[seat].second);
-  }
-  for (Stretch& stretch : stretches) std::ranges::sort(stretch.part_starts);
+  return parts;
 }
 
 }  // namespace tessera::manifest

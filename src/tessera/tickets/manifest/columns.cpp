@@ -8,7 +8,7 @@
 
 #include <algorithm>
 
-#include "tessera/tickets/manifest/aisles.h"
+#include "tessera/tickets/manifest/aisle_words.h"
 #include "tessera/tickets/manifest/remarks.h"
 #include "tessera/tickets/manifest/text.h"
 

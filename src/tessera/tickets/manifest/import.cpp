@@ -55,6 +55,7 @@ struct RowDraft {
   std::optional<std::string> open_run;  // The `run` cell, while single seats may join the last.
   Digest part;                          // Of its last line's, which may be long.
   Aisles aisles;
+  absl::flat_hash_set<std::string_view> present;             // The event's seats in this row.
   absl::flat_hash_map<std::string, size_t> line_of_seat;     // By seat_key.
   absl::flat_hash_map<std::string, size_t> channel_of_seat;  // Only for those that have one.
 };
@@ -78,15 +79,18 @@ std::string several_seats(std::string_view seat) {
 // Notes the rows and the single seats whose cells seem to name several.
 void review_labels(Named<RowDraft>& rows, Import& import) {
   std::vector<std::string_view> names;
+  absl::flat_hash_set<std::string_view> present;
   for (const auto& [name, line, row] : rows.items()) {
     names.emplace_back(name);
+    if (!row.present.empty()) present.insert(name);
     std::vector<std::string_view> seats;
     for (const Stretch& stretch : row.stretches) {
       if (!stretch.one_by_one) continue;
       seats.insert(seats.end(), stretch.row.seats.begin(), stretch.row.seats.end());
     }
     for (const std::string_view seat : find_several(seats)) {
-      doubt(import, row.line_of_seat.at(seat_key(seat)), several_seats(seat));
+      if (!row.present.contains(seat))
+        doubt(import, row.line_of_seat.at(seat_key(seat)), several_seats(seat));
     }
   }
   const auto seats_of = [&](size_t row) {
@@ -95,6 +99,7 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
     return seats;
   };
   for (const std::string_view name : find_several(names, seats_of)) {
+    if (present.contains(name)) continue;
     doubt(import, rows.line_of(name),
           fmt::format("the row {} looks like several rows, or a date; give each its own lines",
                       quoted(name)));
@@ -180,8 +185,19 @@ class Draft {
     review_sections();
     number_seats();
     manifest.sections = sections([&](const std::string& section, const auto& row) {
-      return runs_in(row.value.stretches, present_[{section, row.name}]);
+      const std::vector<const api::Row*>& present = present_[{section, row.name}];
+      return row.value.aisles.part(runs_in(row.value.stretches, present), present, import_);
     });
+  }
+
+  // After `finish`. Whether the file is for an event that has all of its places.
+  [[nodiscard]] bool adds_nothing() const {
+    const api::Manifest* event = options_.event;
+    return event != nullptr && !has_new_seats_ &&
+           std::ranges::all_of(import_.manifest.pools, [&](const api::Pool& pool) {
+             const auto present = std::ranges::find(event->pools, pool.name, &api::Pool::name);
+             return present != event->pools.end() && present->capacity == pool.capacity;
+           });
   }
 
   // After `finish`.
@@ -226,9 +242,8 @@ class Draft {
     std::vector<std::string_view> names;
     for (auto& [name, line, rows] : sections_.items()) {
       review_labels(rows, import_);
-      for (auto& row : rows.items()) {
-        row.value.aisles.finish(row.value.stretches, import_);
-        if (!present_.contains({name, row.name})) review_standing_row(row.name, row.value, import_);
+      for (const auto& row : rows.items()) {
+        if (row.value.present.empty()) review_standing_row(row.name, row.value, import_);
       }
       names.emplace_back(name);
     }
@@ -274,9 +289,15 @@ class Draft {
     return runs != present_.end() && std::ranges::any_of(runs->second, has_price, &api::Row::tier);
   }
 
-  void review(const Line& line, const Places& places) {
+  // `is_settled` says that the event has the line's places. They stay as they are, whatever doubts
+  // there may be about the line.
+  void review(const Line& line, const Places& places, bool is_settled) {
+    using enum Rivals::Settled;
     totals_.add(line, places);
-    rivals_.check(line, places, is_priced_already(line, places));
+    if (is_settled) return rivals_.check(line, places, kAll);
+    rivals_.check(line, places, is_priced_already(line, places) ? kPrice : kNothing);
+    if (auto invented = places.seats.size() > 1 ? doubt_about_run(line) : std::nullopt)
+      doubt(import_, line.number, std::move(*invented));
     for (const Column column :
          {Column::kSection, Column::kRow, Column::kSeat, Column::kFirstSeat}) {
       if (!is_escaped(line[column])) continue;
@@ -387,7 +408,13 @@ class Draft {
     pool.value = {pool.name, tier, pool.value.capacity + capacity};
     if (channel) channels_.items()[*channel].value[number] = capacity;
     if (!line[Column::kTier].empty()) pools_with_tiers_.insert(pool.name);
-    review(line, {{}, capacity, price, tier, channel_in(line)});
+    const bool is_settled =
+        options_.event != nullptr &&
+        std::ranges::any_of(options_.event->pools, [&](const api::Pool& present) {
+          return present.name == pool.value.name && present.capacity == capacity &&
+                 pool.value.capacity == capacity;
+        });
+    review(line, {{}, capacity, price, tier, channel_in(line)}, is_settled);
   }
 
   void add_seats(const Line& line) {
@@ -411,15 +438,20 @@ class Draft {
     if (seats_ > api::kMaxSeats) {
       throw BadLine(fmt::format("an event has at most {} seats", api::kMaxSeats));
     }
-    review(line, {seats, 0, price, tier, channel_in(line)});
-    if (auto invented = seats.size() > 1 ? doubt_about_run(line) : std::nullopt)
-      doubt(import_, line.number, std::move(*invented));
+    if (const auto runs = present_.find({section.name, row_name});
+        runs != present_.end() && row.present.empty()) {
+      for (const api::Row* run : runs->second)
+        row.present.insert(run->seats.begin(), run->seats.end());
+    }
+    const bool is_settled = std::ranges::all_of(
+        seats, [&present = row.present](std::string_view seat) { return present.contains(seat); });
+    has_new_seats_ |= !is_settled;
+    review(line, {seats, 0, price, tier, channel_in(line)}, is_settled);
 
     if (is_run || row.open_run != line[Column::kRun] || row.stretches.back().row.tier != tier) {
       row.stretches.push_back({{row_name, tier}, !is_run, std::string(line[Column::kRun])});
     }
     const Digest part = line.part.empty() ? Digest{} : digest_of(bytes_of(folded(line.part)));
-    if (!is_run) row.aisles.add(line, row.stretches);
     if (Stretch& last = row.stretches.back(); std::exchange(row.part, part) != part)
       last.part_starts.push_back(last.row.seats.size());
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
@@ -431,6 +463,7 @@ class Draft {
                                   quoted(seat), first->second));
       }
       if (channel) row.channel_of_seat[seat] = *channel;
+      row.aisles.add(line, !is_run, is_settled);
       row.stretches.back().row.seats.push_back(std::move(seat));
     }
   }
@@ -443,6 +476,7 @@ class Draft {
   Named<std::map<uint16_t, uint32_t>> channels_;  // With their shares of the pools.
   std::map<std::pair<size_t, std::optional<size_t>>, size_t> pool_lines_;  // By pool and channel.
   size_t seats_ = 0;
+  bool has_new_seats_ = false;
   absl::flat_hash_set<std::string> pools_with_tiers_;
   absl::flat_hash_set<std::string_view> present_sections_;
   // The event's runs, by section and row.
@@ -520,6 +554,8 @@ Import import_csv(std::string_view text, const ImportOptions& options) {
       text, options, [&](const Line& line) { draft.add(line); }, import);
   draft.finish();
   if (import.was_read_whole()) {
+    // An event takes its own file, which an earlier release may have read without a doubt.
+    if (draft.adds_nothing()) import.problems.clear();
     import.older_readings = draft.older_readings();
     if (options.event != nullptr) draft.keep_tiers_of_pools(*options.event);
     review_places(options.event, import);

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "tessera/tickets/compare/likeness.h"
-#include "tessera/tickets/manifest/aisles.h"
+#include "tessera/tickets/manifest/aisle_words.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/remarks.h"
@@ -99,7 +99,7 @@ bool Rivals::agrees(const Line::Rival& rival, const Line& line, const Places& pl
     case kStep:
       return seats.size() < 2 || step_agrees(rival, seats);
     case kRun:
-      return is_beside(rival, seats);
+      return leaves_whole(rival, seats);
     case kStanding:
       return parse_digits(rival.cell) == places.standing;
     case kPrice:
@@ -112,7 +112,7 @@ bool Rivals::agrees(const Line::Rival& rival, const Line& line, const Places& pl
   }
 }
 
-void Rivals::check(const Line& line, const Places& places, bool is_priced_already) {
+void Rivals::check(const Line& line, const Places& places, Settled settled) {
   if (line.seat_is_vague && !places.seats.empty()) watch_for_counter(line);
   if (line.rivals.empty() || import_.problems.size() >= kMaxProblems) return;
   const RowName row(line[kSection], line[kRow]);
@@ -120,8 +120,9 @@ void Rivals::check(const Line& line, const Places& places, bool is_priced_alread
   places_[{row.first, ""}] += places.seats.size();
   with_standing_[row.first] += places.count();
   total_ += places.count();
+  if (settled == Settled::kAll) return;
   for (const Line::Rival& rival : line.rivals) {
-    if (is_priced_already && is_price(rival.column)) continue;
+    if (settled == Settled::kPrice && is_price(rival.column)) continue;
     if (is_nothing(rival.cell) || agrees(rival, line, places)) continue;
     std::string message = fmt::format(
         "{} under {} does not agree with the {} that the other columns give; correct the line, or "

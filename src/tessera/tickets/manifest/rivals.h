@@ -13,8 +13,10 @@ class Rivals {
  public:
   Rivals(const ImportOptions& options, Import& import) : options_(options), import_(import) {}
 
-  // A second price is no doubt where the event has settled which one counts.
-  void check(const Line& line, const Places& places, bool is_priced_already);
+  // What the event has settled, so that a second column is no doubt: the price of the line's row or
+  // pool, or all of its places.
+  enum class Settled : uint8_t { kNothing, kPrice, kAll };
+  void check(const Line& line, const Places& places, Settled settled);
   void finish();
 
  private:

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "tessera/tickets/manifest/aisle_words.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/currency.h"
 #include "tessera/tickets/manifest/encoding.h"
@@ -119,10 +120,13 @@ Line line_of(const Header& header, const std::vector<std::string>& cells, size_t
   }
   const bool is_run = !line[Column::kSeatRange].empty() || !line[Column::kLastSeat].empty() ||
                       !line[Column::kCount].empty();
-  for (size_t i = 0; is_run && i < std::min(cells.size(), header.headings.size()); ++i) {
-    if (!header.columns.meanings[i] && says_every_other(cells[i]) &&
-        std::ranges::count(header.columns.rivals, i, &RivalColumn::at) == 0)
-      line.rivals.push_back({Column::kStep, true, header.headings[i], cells[i]});
+  for (size_t i = 0; i < std::min(cells.size(), header.headings.size()); ++i) {
+    if (!header.columns.meanings[i] &&
+        (is_run ? says_every_other(cells[i]) : says_aisle_seat(cells[i])) &&
+        std::ranges::count(header.columns.rivals, i, &RivalColumn::at) == 0) {
+      line.rivals.push_back(
+          {is_run ? Column::kStep : Column::kRun, true, header.headings[i], cells[i]});
+    }
   }
   return line;
 }

@@ -1,0 +1,22 @@
+# Columns about aisles were guessed at
+
+Outside testers (models) found it in dry runs. Their scripts were `last-4-ordinary-aisle-columns-are-refused-or-wrongly-parted` and `operator-1-the-middle-aisle-and-a-cross-mark-are-read-as-no-aisle`.
+
+**How it showed.** With `Aisle left` and `Aisle right`, seats across the aisle sold as neighbours. `Near aisle` made the end seats singles. Correct flags for a block of two were refused. `Aisle after` = `Middle` was a no.
+
+**Cause.** Three fixes in turn [tried to find the aisles](other-words-for-steps-sizes-and-aisles.md) from any column that had the word. Each looked at one column's pattern, without the runs that the rest of the file gave.
+
+**Fix.** The runs are found first, and the question is turned round: could a mark put an aisle between two seats that would be sold as a pair? If none could, the file loads, whatever the column means.
+If one could, the pair is parted only for a short list of headings, where the aisle can be nowhere else. Otherwise the file is refused, with the two seats. A change of tier is not the end of a block, since aisle seats often cost more.
+
+| Rejected | Why |
+|---|---|
+| Ignoring such columns, as 0.3.0 does | It sells pairs across a stated aisle |
+| Refusing every such column | Most mark only the ends of rows, and those files are right as they are |
+| Parting wherever a mark may mean an aisle | `Distance to aisle` would leave single seats, and an event's runs never change |
+| Reading `Aisle left` | No file says whether that is the audience's left, or which way the row is numbered |
+
+**Cost.** A file that names another aisle for each part of a row is refused, unless its labels or another column part the row there too.
+What no column shows stays unseen: a block of one seat at the end of a row can have the same marks as the end of the block beside it.
+
+**Tests.** `manifest.Venues.HaveExactlyTheirAislesOrAreRefused` draws 10,000 rows with eleven kinds of column. `manifest.Wordings.*` has the testers' cases.

@@ -1,0 +1,143 @@
+#include "tessera/tickets/manifest/aisle_words.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "tessera/tickets/manifest/remarks.h"
+#include "tessera/tickets/manifest/text.h"
+
+namespace tessera::manifest {
+namespace {
+
+constexpr absl::string_view kAisles = "aisle gangway walkway";
+constexpr absl::string_view kAboutASeat = "seats seat flag has is on yesno yn";
+constexpr absl::string_view kPlacing =
+    "after before follow preced next prev between break gap split new start left right from "
+    "distance not non centre center middle";
+// Under these, a cell names an aisle or describes it.
+constexpr absl::string_view kNaming =
+    "number no nr num name id code letter entry entrance exit nearest closest door gate";
+constexpr absl::string_view kDescribing =
+    "width inches cm mm ft m access lighting surcharge supplement premium fee";
+
+// The heading's letters with "#" for the aisle, and without these words. Spaces do not matter.
+std::string without(std::string_view heading, std::initializer_list<absl::string_view> lists) {
+  std::vector<std::pair<absl::string_view, absl::string_view>> changes;
+  for (const absl::string_view word : absl::StrSplit(kAisles, ' ')) changes.emplace_back(word, "#");
+  for (const absl::string_view list : lists) {
+    for (const absl::string_view word : absl::StrSplit(list, ' ')) changes.emplace_back(word, "");
+  }
+  return absl::StrReplaceAll(letters_of(heading), changes);
+}
+
+bool is_aisle(std::string_view word) { return among({kAisles.data(), kAisles.size()}, word); }
+
+bool is_hand(const std::string& word) {
+  return among("left right l r both and side sides end ends start", word);
+}
+
+bool is_cross(std::string_view cell) { return among("✗ ✘ ❌", cell); }
+
+bool is_plain_no(std::string_view cell) {
+  return !is_tick(cell) &&
+         (is_nothing(cell) || says_no(cell) || among("☐ falsch faux falso", folded(cell)));
+}
+
+std::vector<std::string> words_in(std::string_view cell) {
+  std::vector<std::string> words = words_of(cell);
+  std::erase_if(words, is_aisle);
+  return words;
+}
+
+}  // namespace
+
+bool names_an_aisle(std::string_view heading) {
+  return absl::StrContains(without(heading, {}), '#');
+}
+
+bool says_aisle_seat(std::string_view cell) {
+  const absl::string_view text(cell.data(), cell.size());
+  return absl::EqualsIgnoreCase(text, "aisle") || absl::EqualsIgnoreCase(text, "aisle seat");
+}
+
+AisleKind aisle_kind_of(std::string_view heading) {
+  const std::string rest = without(heading, {kAboutASeat});
+  if (among("#after #follows followedby#", rest)) return AisleKind::kAfter;
+  if (among("#before #precedes precededby#", rest)) return AisleKind::kBefore;
+  if (among("# nextto# beside# #adjacent adjacentto#", rest) || !names_an_aisle(heading))
+    return AisleKind::kBeside;
+  const std::string bare = without(heading, {kAboutASeat, "to at of the"});
+  if (among("#left left# #right right# #lhs #rhs", bare)) return AisleKind::kHand;
+  if (among("#side side# #end end#", bare)) return AisleKind::kBeside;
+  return without(heading, {kPlacing}) == without(heading, {}) ? AisleKind::kOther
+                                                              : AisleKind::kPlaced;
+}
+
+bool is_tick(std::string_view cell) {
+  return says_yes(cell) || says_aisle_seat(cell) ||
+         among("* + ✓ ✔ ☑ ✅ ja oui si sí sì sim wahr vrai", folded(cell));
+}
+
+void keep_marks(std::span<std::string_view> cells) {
+  const auto has = [&](auto is_so) { return std::ranges::any_of(cells, is_so); };
+  const auto is_position = [](std::string_view cell) {
+    return among("middle window", folded(cell));
+  };
+  // A cross, or "Middle", is a no only in a row that has no other way to say that.
+  const bool has_plain_no = has(is_plain_no);
+  const bool has_tick = has(is_tick);
+  // Among names and empty cells, "N" may be the aisle to the north.
+  const bool may_be_names = has(is_nothing) && has([](std::string_view cell) {
+                              return !is_plain_no(cell) && !is_tick(cell) && !has_digit(cell);
+                            });
+  for (std::string_view& cell : cells) {
+    if (has_plain_no ? is_plain_no(cell) && (!may_be_names || cell.size() != 1 || is_nothing(cell))
+                     : is_cross(cell) || (has_tick && is_position(cell)))
+      cell = {};
+  }
+}
+
+bool describes_an_aisle(std::string_view heading, std::string_view cell, const IsSeat& is_inner) {
+  const std::vector<std::string> words = words_in(cell);
+  if (cell.size() > api::kMaxLabelBytes ||
+      has_any(words, "centre center central middle mid after before between split inside"))
+    return false;
+  if (without(heading, {kNaming}) == "#") {
+    // "T" and "1" are likelier to be names.
+    if (is_tick(cell) && !among("t 1", folded(cell))) return false;
+    return words.size() == 1 || std::ranges::none_of(words, is_inner);
+  }
+  if (without(heading, {kNaming, kDescribing}) == "#") return true;
+  // As "Aisle left" = "3".
+  if (aisle_kind_of(heading) == AisleKind::kHand && words.size() == 1) return !is_tick(cell);
+  // As "Aisle side" = "Left" for a whole row.
+  return !is_tick(cell) && !words.empty() && aisle_kind_of(heading) != AisleKind::kPlaced &&
+         std::ranges::all_of(words, is_hand);
+}
+
+bool leaves_whole(const Line::Rival& aisle, std::span<const std::string> seats) {
+  if (seats.size() < 2 || is_plain_no(aisle.cell)) return true;
+  const bool is_flag = is_tick(aisle.cell) || is_cross(aisle.cell);
+  const AisleKind kind = aisle_kind_of(aisle.heading);
+  if (kind == AisleKind::kAfter || kind == AisleKind::kBefore) {
+    // "1" may be a yes, or the seat.
+    if (std::ranges::count(seats, aisle.cell) == 0) return is_flag;
+    return aisle.cell == (kind == AisleKind::kAfter ? seats.back() : seats.front());
+  }
+  const bool is_of_ends = kind == AisleKind::kBeside || kind == AisleKind::kHand;
+  if (is_of_ends && is_flag) return true;
+  const IsSeat is_inner = [&](const std::string& word) {
+    return has_digit(word) &&
+           std::any_of(seats.begin() + 1, seats.end() - 1,
+                       [&](const std::string& seat) { return absl::EqualsIgnoreCase(seat, word); });
+  };
+  if (describes_an_aisle(aisle.heading, aisle.cell, is_inner)) return true;
+  return is_of_ends && std::ranges::all_of(words_in(aisle.cell), [&](const std::string& word) {
+           return is_hand(word) || word == folded(seats.front()) || word == folded(seats.back());
+         });
+}
+
+}  // namespace tessera::manifest
