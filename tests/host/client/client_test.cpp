@@ -49,6 +49,16 @@ TEST_F(SilentGroup, ATimeoutIsUnknownAndNamesTheIdToRetry) {
   EXPECT_EQ(reply.id, (RequestId{{1, 2}, 1}));
 }
 
+TEST_F(SilentGroup, EachCreationThatTimesOutNamesAnIdOfItsOwn) {
+  Client client(options_);
+  NewEvent event{.name = "gala", .manifest = api::grid_manifest(1, 1, 5, 0), .timeout = 200ms};
+  const Reply first = client.create_event(event);
+  EXPECT_EQ(first.outcome, Outcome::kUnknown);
+  EXPECT_NE(first.id, client.create_event(event).id);
+  event.id = first.id;
+  EXPECT_EQ(client.create_event(event).id, first.id);
+}
+
 TEST_F(SilentGroup, BadInputIsRejectedWithoutSendingAnything) {
   Client client(options_);
   Request large_payload = hold();

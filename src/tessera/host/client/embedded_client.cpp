@@ -13,6 +13,7 @@
 #include "tessera/host/client/steps.h"
 #include "tessera/host/client/survey.h"
 #include "tessera/host/client/urgency.h"
+#include "tessera/host/os/random.h"
 #include "tessera/tickets/api/event_text.h"
 
 namespace tessera::client {
@@ -216,6 +217,11 @@ void EmbeddedClient::create_event(NewEvent event, Callback done) {
 }
 
 void EmbeddedClient::create_event(PackedEvent event, Callback done) {
+  // It may end at a look-up, before any write has taken an ID. Its retry needs one of its own.
+  done = [has_id = event.id.has_value(), done = std::move(done)](Reply&& reply) {
+    if (!has_id && reply.id == RequestId{}) reply.id = {{os::draw(), os::draw()}};
+    done(std::move(reply));
+  };
   const std::optional<GroupId> named = event.reserve.group;
   const Duration timeout = event.timeout;
   auto then = [this, event = std::move(event), done = std::move(done)](
