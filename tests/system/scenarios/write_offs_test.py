@@ -3,9 +3,9 @@
 import shutil
 
 from groups_test import deaf_file, states
-from previous_release_test import OLD, main
+from previous_release_test import NEW, OLD, main
 from rig import Cluster, addresses, drop, ip_of
-from scenario import eventually, known_issue, promise
+from scenario import PATIENCE_S, eventually, known_issue, promise, within
 
 
 def forget(cluster, group):
@@ -180,6 +180,37 @@ def test_one_that_only_looks_the_same_gets_no_event_after_its_write_off():
         done = cluster("event", *words, file=listed, check=False)
         promise(done.returncode != 0, done)
     promise(cluster.json("event", "where", "gala")["group"] == 1, "the event has moved there")
+    cluster("backup", "saved")
+
+
+def test_one_that_only_looks_the_same_retires_by_itself_if_it_reaches_group_0():
+    cluster, listed = switched_by_the_previous_release_while_cut_off()
+    done = switch_and_write_off_without_it(cluster)
+    assert done.returncode == 0, done
+    cluster.stop((2, 0))
+    cluster.start(2, 0, file=listed)
+    promise(within(PATIENCE_S, lambda: [group["state"] for group in cluster.json(
+        "status", file=listed, check=False)["groups"]][2:] == ["retired"]), "it stays open")
+    done = cluster("backup", "saved", check=False)
+    promise(done.returncode == 0, done)
+
+
+def test_under_the_previous_release_it_gets_no_event_and_backup_says_how_to_retire_it():
+    cluster, listed = switched_by_the_previous_release_while_cut_off()
+    done = switch_and_write_off_without_it(cluster)
+    assert done.returncode == 0, done
+    cluster.stop((2, 0))
+    cluster.start(2, 0, file=listed, program=OLD)
+    eventually(lambda: "was written off" in cluster.log(2, 0), "it to reach group 0")
+    for program in (OLD, NEW):
+        for words in (("move", "gala"), ("create", "play", "--grid", "1x1x5")):
+            flag = "--to" if words[0] == "move" else "--group"
+            done = cluster("event", *words, flag, 2, file=listed, program=program, check=False)
+            promise(done.returncode == 2, done)
+    promise(cluster.json("event", "where", "gala")["group"] == 1, "the event has moved there")
+    done = cluster("backup", "saved", check=False)
+    promise(done.returncode == 1 and "then run: tessera group retire 2." in done.stderr, done)
+    cluster("group", "retire", 2, file=shutil.copy(listed, cluster.folder / "operator.toml"))
     cluster("backup", "saved")
 
 

@@ -212,7 +212,8 @@ void require_none_returned(const api::Roster& roster) {
     throw std::runtime_error(fmt::format(
         "group {0} was written off, but has started since and has not retired, so it may have "
         "orders that a backup would lack. With a cluster file that lists it, pause, export and "
-        "archive its events. If it is gone again: tessera group retire {0} --accept-loss",
+        "archive any events of its own, and then run: tessera group retire {0}. If it is gone "
+        "again: tessera group retire {0} --accept-loss",
         group));
   }
 }

@@ -43,7 +43,12 @@ void GroupNotes::follow(const client::Reply& reply, Instant asked) {
   } else if (reply.get<api::StepTaken>() != nullptr) {
     spdlog::info("group 0 has this group on record, so it can no longer be written off");
   } else if (std::holds_alternative<api::WriteOffGroup>(next_.command)) {
+    // From format 4 on it has no event to forfeit, and so no such command.
+    if (reply.is(api::Status::kInvalid))
+      return go_on({own, api::SetGroupState{api::GroupState::kRetiring}});
     go_on({.command = api::ListEvents{listed_}});
+  } else if (std::holds_alternative<api::SetGroupState>(next_.command)) {
+    go_on(first(), asked + kWrittenOffGap);
   } else if (const auto* page = reply.get<api::EventPage>()) {
     if (page->events.empty()) return go_on(first(), asked + kWrittenOffGap);
     listed_ = page->events.back().event;

@@ -7,8 +7,8 @@ namespace tessera::server {
 // A group that began before format 4 never waited for group 0, so each of its leaders runs this.
 // It tells group 0 that the group has begun, whether it is open, and how many its cluster file
 // lists, until that has heard. A group that learns that it has been written off stops selling what
-// group 0 has archived. It goes on reporting until it has closed, since it may be written off
-// again. Once group 0 has heard, a group that is unheard logs the receipt of
+// group 0 has archived, and retires. It goes on reporting until it has closed, since it may be
+// written off again. Once group 0 has heard, a group that is unheard logs the receipt of
 // compat/moves/unheard.h. Its followers then run this too, since their leader may be of an earlier
 // release.
 class GroupNotes {
