@@ -17,7 +17,7 @@ The replica keeps its state, and reports the damage as its background pass would
 
 A payload that is damaged on every replica makes the export fail as `overloaded`. A backup still fails, since it [copies one replica's files](every-state-is-damaged.md).
 
-`dump-log --orders` runs the same read, and at first could not decode the refusal (an outside tester, a model, with the script `estate-2-dump-log-orders-blames-a-variant-for-a-damaged-payload`). It now names the damage again. Only that script shows it, since it takes over 64 MiB of payloads.
+`dump-log --orders` runs the same read, and at first could not decode the refusal (an outside tester, a model, with the script `estate-2-dump-log-orders-blames-a-variant-for-a-damaged-payload`). It now names the damage again. The command first checks 64 MiB, so `scenarios.stored_orders` damages its copy after that check.
 
 **Tests.** `scenarios.damaged_footholds.an_export_has_every_payload_if_each_replica_has_another_damaged` and `damage_that_an_export_meets_is_mended`.
 `an_export_names_a_payload_that_is_damaged_on_every_replica` is expected to fail, since `overloaded` misleads. No fix for that was tried.

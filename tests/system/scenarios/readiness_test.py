@@ -28,7 +28,11 @@ def await_checkpoints(machines):
 
 
 def damage_payload(machine, number):
-    found = [(path, at) for path in machine.data.glob("state/*/*")
+    damage_payload_in(machine.data / "state", number)
+
+
+def damage_payload_in(state, number):
+    found = [(path, at) for path in state.glob("*/*")
              if (at := path.read_bytes().find(payload(number).encode())) >= 0]
     assert found, "the payload is in no file"
     for path, at in found:

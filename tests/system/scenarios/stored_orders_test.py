@@ -1,0 +1,47 @@
+"""`dump-log --orders` lists the sales in a stopped replica's state."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import scenario
+from machines import selling
+from readiness_test import await_checkpoints, damage_payload_in, payload
+from rig import PROGRAM
+from scenario import PATIENCE_S, promise
+
+ORDERS_EACH = 10  # Their lines overfill the smallest pipe.
+
+
+def test_damage_that_the_first_check_has_missed_is_named():
+    """That check reads only 64 MiB. So this damages the command's own copy, just after it."""
+    cluster, (machine,) = selling(1)
+    cluster("event", "create", "play", "--grid", "1x1x500")
+    numbers = {"gala": range(ORDERS_EACH), "play": range(ORDERS_EACH, 2 * ORDERS_EACH)}
+    for event in numbers:
+        for number in numbers[event]:
+            held = cluster.json("hold", event, "--buyer", number, "--best", 1, "--timeout", "60s")
+            cluster("buy", event, held["hold"], "--payload", payload(number), "--timeout", "60s")
+    await_checkpoints([machine])
+    machine.stop()
+    words = ("dump-log", machine.data, "--orders")
+    whole = cluster(*words).stdout.splitlines()
+    promise(len(whole) == 2 * ORDERS_EACH, whole)
+
+    scratch = Path("scratch").absolute()
+    scratch.mkdir()
+    dump = subprocess.Popen([PROGRAM, *words, "--config", cluster.file], bufsize=0, pipesize=4096,
+                            stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                            env=os.environ | {"TMPDIR": str(scratch)})
+    first = dump.stdout.read(1)  # It now waits for the pipe, amid its first event.
+    (copy,) = (path for path in scratch.iterdir() if path.is_dir())
+    for event in numbers:
+        damage_payload_in(copy, numbers[event][-1])
+    rest, error = dump.communicate(timeout=PATIENCE_S)
+    promise(dump.returncode == 1 and b"is damaged" in error, (dump.returncode, error))
+    shown = (first + rest).decode().splitlines()
+    # The events come in any order.
+    promise(len(shown) >= ORDERS_EACH and set(shown) < set(whole), shown)
+
+
+scenario.main()
