@@ -25,6 +25,8 @@ A short gap is right where it ends 5 s without a commit, since the leader goes o
 A new leader now measures its first gap from the last entry that it knows to be committed. That needs no memory of the hang, so it holds after a restart too.
 If that gap is an outage, it orders for only 0.8 s without a commit. With 4.1 s under each leader, slow syncs and a failover had aged holds by 8 s.
 
+That still gave [a second allowance](new-leader-gets-a-second-allowance.md) to a leader that came within the 5 s.
+
 The simulator's oracle had believed every flag. It now demands the wait or the old commit behind a short one. `ClockSteps` allows a hold only the true time between the two entries around a step or an outage, to 100 ms, so an election alone gives it nothing.
 
 ## No rule can tell clients that are cut off from idle ones

@@ -597,7 +597,34 @@ TEST_P(ClockSteps, ForwardAfterACrashThatFollowedOneBackCostAHoldNothing) {
   }
 }
 
-using HoldTime = ClockSteps;
+class HoldTime : public ClockSteps {
+ protected:
+  // No entry may commit that is made after `fault` has begun. Returns by how much the hold has
+  // aged.
+  Duration ageing_in(const std::function<void()>& fault) {
+    wait(2s);
+    const Duration gain = true_gain();
+    const Instant began = world->now();
+    fault();
+    EXPECT_LE(world->oracle().created(world->oracle().applied()), began);
+    const Duration silence = world->now() - began;
+    world->heal();
+    await_all_ready();
+    return silence - (true_gain() - gain);
+  }
+  // The leader restarts in a cut of the network. As soon as one has won, the others' disks hang.
+  void elect_and_hang(Duration cut, Duration hang) {
+    const ReplicaId last = leader_among(world->all());
+    node(last).kill();
+    for (const ReplicaId id : world->all()) world->isolate(id);
+    node(last).start();
+    wait(cut);
+    world->fabric().mend_all();
+    for (const ReplicaId id : world->all_but({leader_among(world->all())}))
+      node(id).paces().log.hung = true;
+    wait(hang);
+  }
+};
 INSTANTIATE_TEST_SUITE_P(Seeds, HoldTime, kScriptSeeds);
 
 TEST_P(HoldTime, IsLoggedEverySecondWhileAHoldIsLiveAndNotOtherwise) {
@@ -715,6 +742,68 @@ TEST_P(HoldTime, StandsStillInAHangThatANewLeaderEnds) {
     await_all_ready();
     expect_its_time_left(0s);
   }
+}
+
+TEST_P(HoldTime, PassesForAtMost5sIfTheNextLeaderCannotCommit) {
+  hold();
+  for (const double calls_per_s : {0, 100}) {
+    if (calls_per_s > 0) load(calls_per_s);
+    for (const Duration cut : {1500ms, 3500ms, 4500ms}) {
+      for (const Duration hang : {3800ms, 8000ms}) {
+        SCOPED_TRACE(fmt::format("a cut of {} ms, and a hang of {}", cut / 1ms, hang / 1ms));
+        EXPECT_LT(ageing_in([&] { elect_and_hang(cut, hang); }) / 1ms, 5100);
+      }
+    }
+  }
+}
+
+TEST_P(HoldTime, PassesInAShortSilenceUnderTwoLeaders) {
+  hold();
+  load(100);
+  EXPECT_GT(ageing_in([&] { elect_and_hang(2s, 2500ms); }) / 1ms, 4400);
+}
+
+TEST_P(HoldTime, PassesForUnder1sIfTheLeaderAfterAnOutageIsSlowToCommit) {
+  hold();
+  load(100);
+  EXPECT_LT(ageing_in([&] { elect_and_hang(6s, 3500ms); }) / 1ms, 1000);
+}
+
+// A known issue, so this asserts the loss. Each leader orders calls until it sees that none commit.
+TEST_P(HoldTime, StillPassesUnderEachFurtherLeaderThatCannotCommit) {
+  hold();
+  load(100);
+  constexpr int kLeaders = 6;
+  const Duration aged = ageing_in([&] {
+    for (const ReplicaId id : {b, c, d, e}) world->partition({id}, world->all_but({a, id}));
+    world->fabric().set_filter(
+        [](const Packet& packet, Address /*to*/) { return is<wire::Append>(packet); });
+    for (int count = 0; count < kLeaders; ++count) {
+      node(a).kill();
+      wait(2500ms);
+      node(a).start();
+      leader_among({a});
+      wait(1s);
+    }
+  });
+  EXPECT_GT(aged / 1ms, 5500);
+  EXPECT_LT(aged / 1ms, 5000 + (kLeaders - 1) * 900);
+}
+
+// A known issue, so this asserts the gain. No replica had yet saved that the entry was committed.
+TEST_P(HoldTime, StillStandsStillInAShortGapAfterACommitThatNobodyRecalls) {
+  hold();
+  for (int restart = 0; restart < 2; ++restart) {
+    const Instant began = world->now();
+    for (const ReplicaId id : world->all()) node(id).kill();
+    wait(2500ms);
+    for (const ReplicaId id : world->all()) node(id).start();
+    const Oracle& oracle = world->oracle();
+    until("a commit", [&] { return oracle.created(oracle.applied()) > began; });
+    ASSERT_LT(world->now(), began + 4s);
+  }
+  await_all_ready();
+  EXPECT_GT(true_gain() / 1ms, 2000);
 }
 
 TEST_P(HoldTime, PassesInAShortHang) {

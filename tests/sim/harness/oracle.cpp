@@ -134,21 +134,27 @@ Instant Oracle::created(Index index) const {
 }
 
 // Holds stand still for a short gap only as a doubt about the time shrinks, if an entry of this
-// leader's has waited for seconds since its last flag, or if it had known no recent commit when it
-// first told the time.
+// leader's has waited for seconds since its last flag, or if it had known no recent commit, and had
+// none of its own yet, when the gap began.
 void Oracle::check_flag(Index index, const Slot& slot) const {
   const Slot& last = slots_.at(index - 1);
   if (slot.time > last.time + kLongestGapMs || slot.doubt_ms < last.doubt_ms) return;
-  Index at = index - 1;
-  for (; at > Index{} && slots_.at(at).committed == slot.committed; at = at - 1) {
+  const auto is_own = [&](Index at) {
+    return at > Index{} && slots_.at(at).committed == slot.committed;
+  };
+  for (Index at = index - 1; is_own(at); at = at - 1) {
     const Slot& earlier = slots_.at(at);
     if (std::min(earlier.leader_applied, created(index)) - created(at) > kLeastStall) return;
     if (earlier.stepped) break;
   }
-  const bool is_first = at == Index{} || (slots_.at(at).committed != slot.committed &&
-                                          slots_.at(at).time >= last.time);
+  Index first = index;  // Of this leader's.
+  Index told = index;   // The first of those with the last time.
+  for (; is_own(first - 1); first = first - 1) {
+    if (told == first && slots_.at(first - 1).time == last.time) told = first - 1;
+  }
+  const bool had_no_commit = slots_.at(first).leader_applied >= created(told);
   UnixMs oldest = last.time;
-  for (at = solid_at_start_.at(*slot.committed); is_first && at < index; ++at) {
+  for (Index at = solid_at_start_.at(*slot.committed); had_no_commit && at < index; ++at) {
     oldest = std::min(oldest, at == Index{} ? 0 : slots_.at(at).time);
   }
   require(slot.time > oldest + kLongestGapMs,

@@ -12,36 +12,38 @@ constexpr UnixMs kTellTimeMs = 900;
 // Tells a leader when its group has stopped committing, and afterwards whether that was an outage.
 class CommitWatch {
  public:
-  // `committed` is the time of the last entry that the new leader knows to be committed.
-  CommitWatch(Instant now, UnixMs committed)
-      : flowing_at_(now), committed_at_(now), inherited_(committed) {}
+  // `committed` is the time of the last entry that the new leader knows to be committed. It may yet
+  // hear of old commits up to `last`, the end of its log, but those show no progress.
+  CommitWatch(Instant now, Index last, UnixMs committed)
+      : flowing_at_(now), committed_at_(now), inherited_(committed), commit_(last) {}
 
   // Call it at each turn, and before each append.
   void note(Instant now, Index commit, Index last) {
-    // An idle group may have stopped just after the entry before the first that waits.
-    outage_ |= waiting_ && now - flowing_at_ > kLongestWait && now - committed_at_ > kOutage;
-    const bool rose = std::exchange(commit_, commit) < commit;
-    if (rose) committed_at_ = now;
+    outage_ |= in_outage(now);
+    const bool rose = commit > commit_;
+    if (rose) {
+      commit_ = commit;
+      committed_at_ = now;
+      least_wait_ = kLongestWait;
+      has_committed_ = true;
+    }
     if (rose || !waiting_) flowing_at_ = now;
     waiting_ = commit < last;
   }
   // The first entry with a later time ends an outage. Returns whether this is that entry.
-  bool note_append(UnixMs last, UnixMs time) {
+  bool note_append(Instant now, UnixMs last, UnixMs time) {
     waiting_ = true;
     if (time <= last) return false;
-    // The last leader's entries may have split the gap.
-    if (time > std::exchange(inherited_, {}).value_or(time) + peers::kMostClockGapMs) {
-      outage_ = began_in_outage_ = true;
-    }
+    if (const std::optional<UnixMs> committed = std::exchange(inherited_, {}))
+      inherit(now, time - std::min(time, *committed));
     return std::exchange(outage_, false);
   }
   // Whether to order nothing for now. An entry would age the holds whenever it committed, though
   // nobody could pay meanwhile. `usual` is how long the last commit took, or zero if none has come.
   [[nodiscard]] bool stalled(Instant now, Duration usual) const {
-    const Duration patience = usual == 0us && !began_in_outage_
-                                  ? kLongestWait
-                                  : std::min(kLongestWait, kPatience + 2 * usual);
-    return waiting_ && now - flowing_at_ > patience;
+    const Duration patience =
+        usual == 0us ? kLongestWait : std::min(kLongestWait, kPatience + 2 * usual);
+    return in_outage(now) || (waiting_ && now - flowing_at_ > patience);
   }
 
  private:
@@ -50,13 +52,29 @@ class CommitWatch {
   static constexpr Duration kOutage = std::chrono::milliseconds(peers::kMostClockGapMs);
   static constexpr Duration kLongestWait = kOutage - std::chrono::milliseconds(kTellTimeMs);
 
+  [[nodiscard]] bool in_outage(Instant now) const {
+    return waiting_ && now - flowing_at_ > least_wait_ && now - committed_at_ > kOutage;
+  }
+  // The silence began under an earlier leader, whose entries may have split the gap in the log.
+  void inherit(Instant now, UnixMs silent_ms) {
+    const bool was_outage = silent_ms > peers::kMostClockGapMs;
+    outage_ |= was_outage;
+    if (has_committed_) return;
+    const std::chrono::milliseconds silence(std::min(silent_ms, peers::kMostClockGapMs));
+    committed_at_ = std::min<Instant>(committed_at_, now - silence);
+    // After an outage, calls should not have to wait for the first commit.
+    least_wait_ = was_outage ? kPatience : 0us;
+  }
+
   Instant flowing_at_;  // When an entry last committed, or none waited.
   Instant committed_at_;
   std::optional<UnixMs> inherited_;  // Until it has logged a later time.
-  Index commit_{};
+  // Of the entries in an outage. An idle group may have stopped just after the one before them.
+  Duration least_wait_ = kLongestWait;
+  Index commit_;
+  bool has_committed_ = false;
   bool waiting_ = false;
   bool outage_ = false;
-  bool began_in_outage_ = false;  // The last leader has used up the holds' allowance.
 };
 
 }  // namespace tessera::consensus

@@ -86,7 +86,7 @@ Index Leader::append(wire::Entry entry) {
   if (entry.membership) entry.membership->since = log.last() + 1;
   entry.rules = std::max(entry.rules, parts_.context.format);
   watch_.note(parts_.context.now, parts_.context.commit, log.last());
-  const bool ends_outage = watch_.note_append(log.last_time(), entry.time);
+  const bool ends_outage = watch_.note_append(parts_.context.now, log.last_time(), entry.time);
   // The log had gone by the earliest clock, so it may now leap to a later one.
   const bool settles = entry.time > log.last_time() &&
                        log.last_doubt_ms() > uint64_t{entry.doubt_ms} + kDoubtJitterMs;

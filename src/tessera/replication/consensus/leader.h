@@ -98,7 +98,8 @@ class Leader {
   // One entry at a time is timed from its proposal to its commit.
   std::optional<std::pair<Index, Instant>> timed_;
   Duration commit_time_{};
-  CommitWatch watch_{parts_.context.now, parts_.log.time_at(parts_.context.commit)};
+  CommitWatch watch_{parts_.context.now, parts_.log.last(),
+                     parts_.log.time_at(parts_.context.commit)};
 };
 
 }  // namespace tessera::consensus
