@@ -165,8 +165,8 @@ TEST_P(ClockSteps, UnderLoadLeaveAHoldItsTrueTime) {
   }
 }
 
-// Expected to fail: it asserts the gain. An idle group logs the time only once a second.
-TEST_P(ClockSteps, ThatNoRequestSeesStillProlongAHold) {
+// An idle group logs the time only once a second, and these steps come late in that second.
+TEST_P(ClockSteps, ThatNoRequestSeesLeaveAHoldItsTrueTime) {
   hold();
   for (int round = 0; round < 3; ++round) {
     for (const Duration error : {-30s, -38s, 0s}) {
@@ -175,7 +175,7 @@ TEST_P(ClockSteps, ThatNoRequestSeesStillProlongAHold) {
     }
   }
   wait(1s);
-  EXPECT_GT(true_gain() / 1ms, 500);
+  EXPECT_LT(std::chrono::abs(true_gain()) / 1ms, 500);
 }
 
 TEST_P(ClockSteps, MayComeOneByOneUnderLoad) {

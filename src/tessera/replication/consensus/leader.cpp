@@ -41,6 +41,7 @@ Index Leader::propose(wire::Entry entry, bool keeps_time) {
   const RaftLog& log = parts_.log;
   const peers::Reading now =
       parts_.roster.time().value_or(peers::Reading{log.last_time(), log.last_doubt_ms()});
+  if (now.time > log.last_time() + peers::kMostClockGapMs) tell_time_before_step();
   entry.time = std::max(log.last_time(), now.time);
   const UnixMs latest = std::max(entry.time, now.time + now.doubt_ms);
   entry.doubt_ms = static_cast<uint32_t>(std::min<UnixMs>(latest - entry.time, UINT32_MAX));
@@ -64,7 +65,18 @@ void Leader::follow_clocks_back() {
   if (!time || !takes_entries()) return;
   TESSERA_MARK("log time set back");
   parts_.context.observer.note("setting log time back, as a majority's clocks have been");
+  tell_time_before_step();
   append({.time = *time});
+}
+
+// The entry that follows a step of the clocks ages no hold, so the time since the last one would be
+// lost. But if that one is over a second old, the group has been out, and no hold should age.
+void Leader::tell_time_before_step() {
+  const peers::Context& context = parts_.context;
+  if (!told_at_ || !context.awaits_time || context.now - *told_at_ > 1s) return;
+  const auto passed_ms = static_cast<UnixMs>((context.now - *told_at_) / 1ms);
+  if (passed_ms == 0) return;
+  append({.time = parts_.log.last_time() + passed_ms, .doubt_ms = parts_.log.last_doubt_ms()});
 }
 
 // A leader that is restored with its memory goes on in its term, with peers that it had not been
@@ -95,6 +107,7 @@ Index Leader::append(wire::Entry entry) {
       log.last_time() != parts_.context.unmarked_gap_from && !TESSERA_PLANTED("gap_unmarked")) {
     entry.rules |= wire::Entry::kStepped;
   }
+  if (entry.time != log.last_time()) told_at_ = parts_.context.now;
   entry.ballots = std::exchange(ballots_, {});
   if (entry.rules % wire::Entry::kStepped >= kManyErasFormat) renew_era();
   entry.chain.era = era_;

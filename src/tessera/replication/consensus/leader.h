@@ -48,6 +48,7 @@ class Leader {
   };
 
   void follow_clocks_back();
+  void tell_time_before_step();
   void renew_era();
   Index append(wire::Entry entry);
   // It counts only on those that have sent a status `since` then.
@@ -78,6 +79,7 @@ class Leader {
   // Its followers may take as long to answer it as they took to vote.
   Instant known_by_;
   Index no_op_{};
+  std::optional<Instant> told_at_;  // When it last changed the log's time.
 
   ReplicaId heir_ = kNoReplica;
   Instant hand_over_began_;
