@@ -144,8 +144,9 @@ def retry_old_keys(slowness):
 
     def hold(event, key):
         began = time.monotonic()
-        web("POST", f"/v1/events/{event}/holds", {"buyer": "1", "best": {"count": 1}}, f"k{key}")
-        return time.monotonic() - began
+        answer = web("POST", f"/v1/events/{event}/holds", {"buyer": "1", "best": {"count": 1}},
+                     f"k{key}")
+        return time.monotonic() - began, answer
 
     with ThreadPoolExecutor(32) as pool:
         list(pool.map(hold, itertools.repeat("old"), range(5000)))
@@ -160,15 +161,17 @@ def retry_old_keys(slowness):
 
 
 def test_retries_of_old_keys_hold_up_no_other_event():
-    wait = retry_old_keys("slow")()
-    promise(wait < 0.2, f"a hold waited {wait:.1f} s behind another event's retries")
+    """It may wait for under four reads. They are long, so that a late process does not count."""
+    wait, answer = retry_old_keys("late_reads")()
+    promise(wait < 4 * 0.5, f"a hold waited {wait:.1f} s behind another event's retries")
+    promise(answer[0] == 201, answer)
 
 
 @known_issue
 def test_retries_of_old_keys_hold_up_no_other_event_on_a_disk_with_few_reads():
     hold = retry_old_keys("few_reads")
     within(5, lambda: (now := metrics(0))["commit_index"] > now["applied_index"])
-    wait = hold()
+    wait, _ = hold()
     promise(wait < 0.2, f"a hold waited {wait:.1f} s behind another event's retries")
 
 

@@ -1,7 +1,8 @@
 // Slows a process's files down, while a file named `slow` is in its working folder. Its threads
 // then share a disk that writes 10 MB a second, and each read takes 50 ms. While one named
 // `slow_syncs` is there, each sync takes 60 ms. With `late_writes` each write takes 120 ms,
-// whatever its size, and with `few_reads` the threads share 20 reads a second.
+// whatever its size. With `late_reads` each read takes 500 ms, and with `few_reads` the threads
+// share 20 reads a second.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -43,6 +44,7 @@ extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) 
 
 extern "C" ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
   if (is_slow()) usleep(50'000);
+  if (access("late_reads", F_OK) == 0) usleep(500'000);
   if (access("few_reads", F_OK) == 0) wait_for_the_disk(500'000);
   return syscall(SYS_pread64, fd, bytes, size, offset);
 }
