@@ -193,6 +193,28 @@ class Basket(PageTest):
         self.assertEqual(self.spot("mine"), before)
         self.pick("Circle A 60")
 
+    def test_a_picked_seat_that_is_found_again_stays(self) -> None:
+        self.pick("A5")
+        self.find("#seat-text").send_keys("A5\n")
+        self.pick("A6")
+        self.see("#basket", "seat 6")
+        self.assertIn("seat 5", self.find("#basket").text)
+        self.find("#seat-text").send_keys("A5")
+        self.see("#matches", "remove from basket")
+        self.press("#matches button")
+        eventually(lambda: "seat 5" not in self.find("#basket").text)
+        self.assertIn("seat 6", self.find("#basket").text)
+
+    def test_a_seat_is_found_in_the_digits_of_any_script(self) -> None:
+        added = "section,row,seat,tier\nCircle,A,\u0661\u0662,full\nCircle,A,\u0669,full\n"
+        self.add_new(f"{self.event}/imports", added.encode())
+        self.set_price(7000)
+        self.wait_for_price("70.00")
+        for typed, found in (("Circle A 12", "seat \u0661\u0662"), ("A \u06f5", "seat 5"),
+                             ("Circle A \u0669", "seat \u0669")):
+            self.pick(typed)
+            self.see("#basket", found)
+
     def test_the_basket_follows_its_hold(self) -> None:
         hold = self.web_hold(1, 2, 3, 4)
         self.take_over()

@@ -26,7 +26,7 @@ const map = new SeatMap($('map'), {onPick: (seat) => basket.toggle(seat), onHove
 const basket = new Basket(map);
 const menu = new EventMenu();
 const orders = new Orders();
-const search = new SeatSearch(map, (seat) => basket.toggle(seat));
+const search = new SeatSearch(map, basket);
 // By event. One that is out of sight still waits for its answer.
 const sales = new Map();
 const troubles = new Map();  // In words, for each repeated step that is failing.

@@ -47,6 +47,12 @@ export class Basket {
     if (this.loaded) this.sale.repick((seat) => this.map.isFree(seat) ? this.map.priced(seat) : null);
   }
 
+  // Whether the seat is picked and not yet held.
+  has(seat) {
+    const {hold, picked} = this.sale.state;
+    return !hold && picked.some(({number}) => number === seat.number);
+  }
+
   toggle(seat) {
     this.sale.toggle(this.map.priced(seat), this.map.isFree(seat));
   }

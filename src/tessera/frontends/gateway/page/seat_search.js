@@ -5,24 +5,33 @@ const kMostShown = 8;
 const kFillers = new Set(['section', 'row', 'seat']);
 const kStateNames = {f: 'free', h: 'held', s: 'sold', b: 'blocked'};
 
-// Its words and numbers, each with a space after it. Case, accents and leading zeros don't count.
+// Unicode keeps each script's digits together, from 0 to 9. Some scripts' follow each other.
+function valueOf(digit) {
+  let below = 0;
+  while (/\p{Nd}/u.test(String.fromCodePoint(digit.codePointAt(0) - below - 1))) below++;
+  return below % 10;
+}
+
+// Its words and numbers, each with a space after it. Case, accents, leading zeros and the script of
+// the digits don't count.
 function keyOf(text) {
-  const words = text.normalize('NFKD').replace(/\p{M}/gu, '').toLowerCase().match(/\d+|\p{L}+/gu) ?? [];
+  const plain = text.normalize('NFKD').replace(/\p{M}/gu, '').replace(/\p{Nd}/gu, valueOf);
+  const words = plain.toLowerCase().match(/\d+|\p{L}+/gu) ?? [];
   return words.filter((word) => !kFillers.has(word)).map((word) => `${word.replace(/^0+(?=\d)/, '')} `).join('');
 }
 
 export class SeatSearch {
   #keys = new Map();  // By label. A venue has few different ones.
 
-  constructor(map, onPick) {
+  constructor(map, basket) {
     this.map = map;
-    this.onPick = onPick;
+    this.basket = basket;
     const form = $('seat-search');
     $('seat-text').oninput = () => this.#suggest();
     form.onsubmit = (event) => {
       event.preventDefault();
       const {exact} = this.#suggest();
-      if (exact.length === 1) this.#pick(exact[0]);
+      if (exact.length === 1) this.#choose(exact[0], true);
       else form.querySelector('button')?.focus();
     };
     form.onkeydown = (event) => {
@@ -72,16 +81,20 @@ export class SeatSearch {
     // A bare number is more likely a row than a seat, so it is tried as a seat last.
     let {exact, near} = query ? this.#match(query, (key) => !/^\d+ $/.test(key)) : {exact: [], near: []};
     if (query && exact.length + near.length === 0) ({exact, near} = this.#match(query, () => true));
-    const lines = [...exact, ...near].slice(0, kMostShown).map((seat) => element('li', '',
-        button(() => this.#pick(seat), element('span', '', seatName(seat)), kStateNames[this.map.states[seat.number]] ?? '')));
+    const lines = [...exact, ...near].slice(0, kMostShown).map((seat) => {
+      const picked = this.basket.has(seat);
+      const note = picked ? 'remove from basket' : kStateNames[this.map.states[seat.number]] ?? '';
+      return element('li', '', button(() => this.#choose(seat, !picked), element('span', '', seatName(seat)), note));
+    });
     if (query && lines.length === 0) lines.push(element('li', 'none', 'No seat has that name.'));
     $('matches').replaceChildren(...lines);
     return {exact};
   }
 
-  #pick(seat) {
+  // Leaves the seat in the basket, or out of it, wherever it was.
+  #choose(seat, wanted) {
     this.map.reveal(seat);
-    this.onPick(seat);
+    if (this.basket.has(seat) !== wanted) this.basket.toggle(seat);
     this.#clear();
   }
 
