@@ -25,4 +25,9 @@ The turns were there for memory, since one handshake could take more than a conn
 **Cost.** Stalled handshakes may take about 45 KiB for each place, where 1,024 shared 55 MiB. The manual's bound has not risen: its fixed part falls by 192 MiB.
 A client with a hello of over 8 KiB cannot connect. Browsers send about 2 KiB.
 
+**That cost, later.** A peer that stalls within its first record now takes only what it has sent. The gateway drops OpenSSL's state at each such pause, and gives the bytes to a new one when more come, so it needs no parser.
+That cannot help once the gateway has answered the hello, since the state then has its secrets. A count of OpenSSL 3.0's allocations there gave 45.5 KiB: 21.4 for its buffer of messages, which it clears, 8 for its output and 7.4 for the connection.
+`SSL_free_buffers` frees none of it, and no setting sizes the first. So only turns could reach 0.3.0's figure, and they cut slow peers off.
+`gateway.memory_test` has both cases, and `stall_after_a_hello_take_as_little_as_if_they_took_turns` is expected to fail.
+
 **Tests.** `scenarios.tls.*`. They replace two tests of the turns in `scenarios.crowds`. `test_stalled_handshakes` now allows each stalled peer half of the manual's figure, and the longest hellos less than before.

@@ -193,11 +193,10 @@ class Memory(ClusterTest):
         self.stall_handshakes("in the longest hello", 2 * SPLIT_HELLOS_BYTES,
                               b"\x16\3\1\0\4\1\2\0\0")
 
-    # Each has its TLS buffers at once, because a limit on handshakes would keep buyers waiting.
-    @unittest.expectedFailure
     def test_peers_that_stall_after_a_byte_take_as_little_as_if_they_took_turns(self) -> None:
         self.stall_handshakes("after a byte", 80 * MIB, b"\x16")
 
+    # Each has its TLS buffers at once, because a limit on handshakes would keep buyers waiting.
     @unittest.expectedFailure
     def test_peers_that_stall_after_a_hello_take_as_little_as_if_they_took_turns(self) -> None:
         self.stall_handshakes("after a hello", 96 * MIB)

@@ -128,6 +128,30 @@ def test_a_hello_may_come_slowly_in_several_records():
     promise(is_answered(peer), "it was cut off")
 
 
+def test_a_hellos_record_may_come_in_pieces():
+    gateway = Gateway()
+    received, sent = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = gateway.context.wrap_bio(received, sent)
+    with suppress(ssl.SSLWantReadError):
+        client.do_handshake()
+    peer = gateway.say()
+    for size in (1, 3, 1, 2, 100, -1):
+        peer.sendall(sent.read(size))
+        gateway.catch_up()
+    while True:
+        try:
+            client.write(b"GET /healthz HTTP/1.1\r\nHost: t\r\n\r\n")
+            break
+        except ssl.SSLWantReadError:
+            promise(received.write(peer.recv(4096)) > 0, "it was cut off")
+    peer.sendall(sent.read())
+    while True:
+        try:
+            return promise(client.read(12) == b"HTTP/1.1 200", "it was not answered")
+        except ssl.SSLWantReadError:
+            promise(received.write(peer.recv(4096)) > 0, "it was cut off")
+
+
 def with_more_ciphers(hello, count):
     """OpenSSL keeps a pointer for each two bytes of them."""
     at = 39 + hello[38]

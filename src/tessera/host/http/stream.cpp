@@ -160,9 +160,15 @@ size_t Stream::receive(std::span<char> into) {
 
 size_t Stream::receive_for_tls(std::span<char> into) {
   if (!handshake_bytes_left_) return receive(into);
+  if (replayed_ < opening_.size()) {
+    const size_t size = opening_.copy(into.data(), into.size(), replayed_);
+    replayed_ += size;
+    return size;
+  }
   if (*handshake_bytes_left_ == 0) return broken_ = true, 0;
   const size_t got = receive(into.first(std::min(into.size(), *handshake_bytes_left_)));
   *handshake_bytes_left_ -= got;
+  if (SSL_get_state(ssl_) == TLS_ST_BEFORE) replayed_ = opening_.append(into.data(), got).size();
   return got;
 }
 
@@ -196,13 +202,20 @@ bool Stream::succeeds(int (*call)(SSL*, Arguments...),
 bool Stream::start() {
   if (tls_ == nullptr) return true;
   if (ssl_ == nullptr) {
+    if (!readable_) return false;
     begin_tls();
     SSL_set_accept_state(ssl_);
-    handshake_bytes_left_ = kMaxHandshakeBytes;
+    handshake_bytes_left_ = kMaxHandshakeBytes - opening_.size();
+    replayed_ = 0;
   }
-  if (!succeeds(SSL_do_handshake)) return false;
-  handshake_bytes_left_.reset();
-  return true;
+  const bool is_done = succeeds(SSL_do_handshake);
+  if (handshake_bytes_left_ && SSL_get_state(ssl_) == TLS_ST_BEFORE) {
+    SSL_free(std::exchange(ssl_, nullptr));
+  } else {
+    std::string().swap(opening_);
+  }
+  if (is_done) handshake_bytes_left_.reset();
+  return is_done;
 }
 
 bool Stream::within_hello() const {

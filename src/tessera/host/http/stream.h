@@ -75,6 +75,10 @@ class Stream {
   os::Descriptor socket_;
   int error_ = 0;
   std::optional<size_t> handshake_bytes_left_;  // Only during a server's handshake.
+  // All that a client has sent, while that is too little for its hello to begin. OpenSSL's state is
+  // dropped in each pause, and gets this again.
+  std::string opening_;
+  size_t replayed_ = 0;
   bool readable_ = false;
   bool hung_up_ = false;
   bool ended_ = false;
