@@ -1121,6 +1121,7 @@ components:
                  unknown_channel, mismatch, too_many, name_reused, group_closed, payloads_unseen,
                  invalid_manifest, unauthorized, no_such_path, wrong_method, malformed_http,
                  head_too_large, body_too_large, too_slow, too_many_connections, overloaded,
+                 payload_damaged,
                  length_required, timed_out, internal_error]
         outcome:
           type: string

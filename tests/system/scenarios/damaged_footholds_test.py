@@ -6,7 +6,7 @@ import os
 import scenario
 from machines import all_ready, bring_up, get_ready, sell, selling, start, stop
 from readiness_test import REJOINS, await_checkpoints, buy_with_payloads, damage_payload, payload
-from scenario import PATIENCE_S, eventually, known_issue, promise, within
+from scenario import PATIENCE_S, eventually, promise, within
 
 FOOTHOLD = "ahead of its state"
 
@@ -106,13 +106,24 @@ def test_an_export_has_every_payload_if_each_replica_has_another_damaged():
     cluster("event", "archive", "gala", "--yes", "--force", "--seen", done.stderr.split()[-1])
 
 
-@known_issue
 def test_an_export_names_a_payload_that_is_damaged_on_every_replica():
     cluster, _ = three_that_sell_from_damaged_states(payloads=(1, 1, 1))
-    done = cluster("event", "export", "gala", "--json", "--timeout", "3s", check=False)
-    assert done.returncode != 0 and payload(1) not in done.stdout, done
-    said = done.stdout.splitlines()[-1:], done.stderr
-    promise("damaged" in str(said), said)
+
+    def the_command_names_it():
+        done = cluster("event", "export", "gala", "--json", "--timeout", "3s", check=False)
+        print(done.returncode, done.stdout[-200:], done.stderr)
+        assert done.returncode != 0 and payload(1) not in done.stdout, done
+        return payload(0) in done.stdout and '"payload_damaged"' in done.stdout
+    # A busy machine may also shed a read for waiting, or let it time out.
+    promise(within(PATIENCE_S, the_command_names_it), "it blames something else")
+    web = cluster.gateway(port=8081)
+
+    def the_gateway_names_it():
+        after = web("GET", "/v1/events/gala/orders?payloads=true")[1].get("next", "ord_0")
+        status, page = web("GET", f"/v1/events/gala/orders?payloads=true&after={after}")
+        print(status, page.get("code"))
+        return (status, page.get("code")) == (429, "payload_damaged")
+    promise(within(PATIENCE_S, the_gateway_names_it), "the gateway blames something else")
 
 
 def test_damage_that_an_export_meets_is_mended():

@@ -160,8 +160,11 @@ void SaleSession::report(const client::Reply& reply, json::Object extra) const {
     const api::Status status = api::status_of(*reply.result);
     fail(unknown, api::name_of(status), api::meaning_of(status), std::move(extra));
   }
-  if (reply.cause == client::Cause::kShed)
-    fail(unknown, "overloaded", "The event's group is past its capacity", std::move(extra));
+  if (reply.cause == client::Cause::kShed) {
+    const auto [code, title] = client::shedding_of(reply);
+    if (reply.detail == title) extra.erase("detail");
+    fail(unknown, code, title, std::move(extra));
+  }
   fail(unknown, "timed_out", "The event's group did not answer in time", std::move(extra));
 }
 

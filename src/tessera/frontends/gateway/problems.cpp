@@ -1,5 +1,7 @@
 #include "tessera/frontends/gateway/problems.h"
 
+#include "tessera/host/client/outcome.h"
+
 namespace tessera::gateway {
 namespace {
 
@@ -70,7 +72,8 @@ Problem problem_of(const client::Reply& reply) {
     return problem;
   }
   if (reply.cause == client::Cause::kShed) {
-    return {429, "overloaded", "The event's group is past its capacity", "", unknown};
+    const auto [code, title] = client::shedding_of(reply);
+    return {429, code, title, "", unknown};
   }
   return {504, "timed_out", "The event's group did not answer in time", "", unknown};
 }

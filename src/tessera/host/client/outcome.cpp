@@ -1,9 +1,13 @@
 #include "tessera/host/client/outcome.h"
 
 #include "tessera/base/codec.h"
+#include "tessera/tickets/api/damaged_page.h"
 
 namespace tessera::client {
 namespace {
+
+constexpr std::string_view kMetDamage =
+    "The next order's payload is damaged on the replica that was asked last";
 
 Cause cause_of(channel::Ending ending) {
   switch (ending) {
@@ -57,7 +61,15 @@ Reply judge(const channel::Completion& completion, RequestId id, bool fresh, boo
   } else if (fresh && !completion.sent) {
     reply.outcome = Outcome::kNotDone;
   }
+  if (reply.cause == Cause::kShed &&
+      std::ranges::equal(completion.result, bytes_of(api::kDamagedPage)))
+    reply.detail = kMetDamage;
   return reply;
+}
+
+Shedding shedding_of(const Reply& reply) {
+  if (reply.detail == kMetDamage) return {"payload_damaged", kMetDamage};
+  return {"overloaded", "The event's group is past its capacity"};
 }
 
 Reply rejection(api::Status status, std::string detail) {

@@ -10,6 +10,13 @@ namespace tessera::client {
 // won. `harmless` says that no copy of the call can have changed its event before an archive.
 Reply judge(const channel::Completion& completion, RequestId id, bool fresh, bool harmless);
 
+// Why a call was shed, as the front ends say it.
+struct Shedding {
+  std::string_view code;
+  std::string_view title;
+};
+Shedding shedding_of(const Reply& reply);
+
 // For a request that is not sent. Its outcome is that of a first try.
 Reply rejection(api::Status status, std::string detail = "");
 

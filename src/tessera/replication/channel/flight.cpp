@@ -28,7 +28,7 @@ void Flight::answer(ByteView parcel, uint8_t format, Stages stages, Backlog& bac
     OpenCall& call = calls[answer.request];
     if (answer.stamp == wire::ParcelAnswer::kNoRoom) {
       if (!answer.result.empty() && call.is_plain_read() && ++call.refusals == kMaxRefusals) {
-        call.end(Ending::kShed);
+        call.end(Ending::kShed, {}, answer.result);
       } else if (call.is_plain_read()) {
         without_room.push_back(std::exchange(call, {}));
       } else {

@@ -1,6 +1,7 @@
 #include "tessera/tickets/inventory/reads.h"
 
 #include "tessera/replication/wire/client_messages.h"
+#include "tessera/tickets/api/damaged_page.h"
 #include "tessera/tickets/api/seen.h"
 #include "tessera/tickets/inventory/writes.h"
 
@@ -305,8 +306,7 @@ void Read::run(const api::ExportOrders& command) const {
     api::OrderPage page = with_payloads(bare, to_fetch, *view, event, after);
     if (!page.orders.empty()) return Answer{stamp, encode(api::Result{std::move(page)})};
     // An empty page would be the end. This makes its client try other replicas.
-    const auto refusal = wire::ParcelAnswer::no_time_for(0);
-    return Answer{refusal.stamp, copy_of(refusal.result)};
+    return Answer{wire::ParcelAnswer::kNoRoom, copy_of(bytes_of(api::kDamagedPage))};
   });
 }
 
