@@ -9,4 +9,7 @@ An outside tester (a model) found it, with the script `estate-4`. No release had
 **Fix.** From format 5 the catalogue stores the highest position that a rename of the event has stated. A rename with a lower one acts as if the other had followed it: its name finds the event, but is a former name.
 Refusing it would be as right, but would fail a call that only had to wait.
 
-**Test.** `scenarios.creations.the_rename_with_the_later_position_wins`.
+**The same for the expected demand.** Another tester (a model) found that the fix left it out, with the script `clients-3-an-earlier-amendments-expected-demand-wins`. 0.3.0 has that too.
+It now has a highest position of its own, which costs such an amendment one more read of group 0. One that a client of 0.3.0 sends states no position, and acts when it arrives.
+
+**Tests.** `scenarios.creations.the_rename_with_the_later_position_wins` and `the_expected_demand_with_the_later_position_wins`.

@@ -256,7 +256,8 @@ TEST_F(OnSale, AnEventIsCorrectedWhileItSells) {
   const std::string next = field("event", "event create gala --grid 1x1x9");
   EXPECT_EQ(field("code", "hold gala --buyer 1 --best 1 --key retry", 3), "name_reused");
   EXPECT_TRUE(ask("event block " + next + " --reason none", 2).as_object().contains("detail"));
-  EXPECT_EQ(refusal("event archive gala --yes --force"), "name_reused");
+  // It may repeat the archiving that was done.
+  EXPECT_EQ(field("code", "event archive gala --yes --force", 3), "name_reused");
   ask("hold gala --buyer 1 --best 1");
   ask("hold " + next + " --buyer 1 --best 1 --key retry");
 }

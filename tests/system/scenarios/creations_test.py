@@ -96,6 +96,8 @@ def test_a_gateway_with_an_older_file_repeats_a_creation():
     promise(status == 201 and answer["event"] == event, answer)
     status, answer = old("POST", IMPORT + "play&group=1", venue(5), "third")
     promise(status == 400 and "has no group 1" in answer["detail"], answer)
+    again = new("POST", IMPORT + "play&group=1", venue(5), "third")
+    promise(again == (status, answer), again)
 
 
 def test_each_event_may_be_created_under_the_same_key():
@@ -151,6 +153,34 @@ def test_the_rename_with_the_later_position_wins():
     assert int(first) < int(second), (first, second)
     promise(live_events(cluster) == {"second": event}, live_events(cluster))
     promise(cluster.json("event", "show", "first")["event"] == event, "its name finds nothing")
+
+
+def test_the_expected_demand_with_the_later_position_wins():
+    cluster = Cluster.up(groups=2, replicas=1, balance="off")
+    web = cluster.gateway("--call-timeout-ms", 1000)
+    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
+
+    def amend(number):
+        return web("POST", f"/v1/events/{event}/amend",
+                   {"expected_demand": number, "max_per_buyer": number}, f"to-{number}")[1]
+
+    def limit():
+        return web("GET", f"/v1/events/{event}")[1].get("terms", {}).get("max_per_buyer")
+
+    eventually(lambda: "position" in amend(3), "the gateway to know the event")
+    cluster.stop((0, 0))
+    eventually(lambda: amend(5)["outcome"] == "unknown" and limit() == 5, "its first step")
+    cluster.start_all()
+    second = eventually(lambda: amend(9).get("position"), "the second amendment")
+    first = eventually(lambda: amend(5).get("position"), "the retry")
+    assert int(first) < int(second), (first, second)
+    listed = cluster.json("event", "list")["events"]
+    promise([one["expected_demand"] for one in listed] == [9], listed)
+    # A later demand does not overtake a rename, nor the reverse.
+    cluster("event", "rename", event, "play")
+    eventually(lambda: "position" in amend(7), "the third amendment")
+    listed = cluster.json("event", "list")["events"]
+    promise([(one["name"], one["expected_demand"]) for one in listed] == [("play", 7)], listed)
 
 
 def test_a_retried_creation_names_the_group_that_has_the_event():

@@ -94,7 +94,7 @@ void add_archive(CLI::App& event) {
   const auto archive = std::make_shared<api::Archive>();
   CLI::App& command = SaleSession::add(
       event, "archive", "Delete the event's holds and orders for good; pause and export first",
-      Kind::kPlain, KeyKind::kOperator, [=](SaleSession& session) {
+      Kind::kRepeatable, KeyKind::kOperator, [=](SaleSession& session) {
         if (!*yes) throw CLI::ValidationError("--yes", "it was given as false, so nothing is done");
         if (*seen) archive->seen = json::parse_decimal(**seen, "--seen");
         session.print(session.require_done(session.client().archive_event(

@@ -48,7 +48,7 @@ CLI::App& SaleSession::add(CLI::App& parent, const std::string& name, const std:
     session->needs_id_ = std::ranges::any_of(command.parse_order(), [](const CLI::Option* given) {
       return json::needs_event_id(given->get_single_name());
     });
-    if (session->has_key())
+    if (session->has_key() || session->kind_ == Kind::kRepeatable)
       session->operation_ = client::Operation(client::Operation::Tries::kKeyed);
     try {
       action(*session);
@@ -68,7 +68,7 @@ client::Client& SaleSession::client() {
 }
 
 client::Reply SaleSession::look_up(api::EventId scope, api::Command command) {
-  const bool writes = kind_ == Kind::kKeyed;
+  const bool writes = kind_ == Kind::kKeyed || kind_ == Kind::kRepeatable;
   client::Reply reply = client().call(
       {.event = scope, .command = std::move(command), .timeout = timeout_, .urgent = urgent_});
   return require_done(writes ? operation_.after_look_up(std::move(reply)) : std::move(reply));

@@ -23,7 +23,8 @@ class SaleSession {
   // What a command takes, beside its own flags.
   enum class Kind : uint8_t {
     kCatalogue,
-    kPlain,  // An event.
+    kPlain,       // An event.
+    kRepeatable,  // An event: a write that is repeated without a key, so any try may be a retry.
     kKeyed,  // An event, --key and a payload: a write that is not safe to repeat without its key.
   };
 

@@ -1,6 +1,7 @@
 // What a creation does about the other events that have had its name.
 #include <fmt/format.h>
 
+#include "tessera/compat/api/previous_commands.h"
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/client/steps.h"
 
@@ -57,9 +58,16 @@ class Naming : public Sequence<Naming> {
   }
 
   void on_answer(Reply&& reply) {
-    if (reply.is(api::Status::kInvalid) && file_lacks_group())
-      reply.detail = fmt::format("this client's cluster file has no group {}",
-                                 event_.reserve.group.value_or(0));
+    // The catalogue stores its refusal, so the reason must be the same from a client with any file.
+    const GroupId group = event_.reserve.group.value_or(0);
+    const size_t name_bytes = event_.reserve.name.size();
+    if (reply.is(api::Status::kInvalid) && reply.cause == Cause::kAnswered && reply.group == 0 &&
+        group > 0 && name_bytes > 0 && name_bytes <= api::kMaxNameBytes) {
+      reply.detail =
+          fmt::format("the cluster file of the client that first sent this has no group {}", group);
+      if (event_.id && event_.reserve.origin.is_read_otherwise)
+        reply.detail = fmt::format("{}. Or else {}", api::previous::kNeedsSwitch, reply.detail);
+    }
     finish(std::move(reply));
   }
 

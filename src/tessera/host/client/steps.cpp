@@ -63,14 +63,13 @@ class Amending : public Sequence<Amending> {
     // One that changes nothing has only claimed the key.
     const bool changes = encode(amendment_.amend) != encode(api::Amend{});
     amended_ = changes ? operation_.after_write(std::move(reply)) : std::move(reply);
-    if (!amendment_.name) return to_catalogue(entry_, &Amending::on_noted);
     static_assert(api::kStampedRenameFormat == api::kOriginFormat);
     client_.submit({.command = asking_about_origins(), .timeout = amendment_.timeout},
                    calling(&Amending::on_format));
   }
 
   // The catalogue's position has no place among the event's. It stores the event's in its place, so
-  // that a retry through any release gets the same.
+  // that a retry through any release gets the same, and a late retry undoes no later amendment.
   void on_format(Reply&& reply) {
     if (!reply.result) {
       reply.outcome = Outcome::kUnknown;

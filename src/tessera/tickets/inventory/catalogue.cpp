@@ -259,9 +259,12 @@ Result Catalogue::run(const api::AmendEntry& command) {
     entry->former_names.push_back(std::exchange(entry->name, *command.name));
   }
   count(*entry, -1);
-  entry->expected_demand = command.expected_demand.value_or(entry->expected_demand);
+  const uint64_t demand = entry->expected_demand;
+  entry->expected_demand = command.expected_demand.value_or(demand);
   const api::EventEntry shown = entry->shown();
-  if (command.stamp && is_overtaken(entry->event, command.stamp->position)) {
+  if (command.expected_demand && is_overtaken(command, Amended::kDemand))
+    entry->expected_demand = demand;
+  if (command.name && is_overtaken(command, Amended::kName)) {
     // As if the later rename followed it: its own name only goes on finding the event.
     if (std::erase(entry->former_names, name) > 0)
       entry->former_names.push_back(std::exchange(entry->name, name));
@@ -271,13 +274,16 @@ Result Catalogue::run(const api::AmendEntry& command) {
   return shown;
 }
 
-bool Catalogue::is_overtaken(api::EventId event, Position rename) {
-  const state::Key key = state::Key::global(kRenamesTable).add(event);
+bool Catalogue::is_overtaken(const api::AmendEntry& command, Amended field) {
+  if (!command.stamp) return false;
+  const Position position = command.stamp->position;
+  const state::Key key =
+      state::Key::global(kAmendmentsTable).add(command.event).add(static_cast<uint64_t>(field));
   if (const std::optional<Bytes> saved = store_.view()->get(key)) {
     Reader reader(*saved);
-    if (read_stored<Position>(reader, "the catalogue's renames") > rename) return true;
+    if (read_stored<Position>(reader, "the catalogue's amendments") > position) return true;
   }
-  store_.put(key, encode(rename));
+  store_.put(key, encode(position));
   return false;
 }
 

@@ -128,8 +128,10 @@ class Catalogue {
   [[nodiscard]] GroupId place(const api::ReserveEvent& command, UnixMs now) const;
   // Adds the entry to its group's load, or for -1 takes it off.
   void count(const Entry& entry, int times);
-  // Whether a rename with a later position has come first. If not, this one's is recorded.
-  bool is_overtaken(api::EventId event, Position rename);
+  enum class Amended : uint8_t { kName, kDemand };
+  // Whether a change of the field with a later position has come first. If not, this one's is
+  // recorded.
+  bool is_overtaken(const api::AmendEntry& command, Amended field);
   void note_begun(GroupId group);
   void save_groups();
   // The event that is not retired, or else the newest. Null if none has had the name.

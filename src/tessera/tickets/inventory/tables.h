@@ -14,12 +14,12 @@ constexpr uint8_t kFormatVersion = kLogFormat;
 
 enum Tables : state::Table {
   // Global.
-  kFormatTable = 0,     // -> the log's format, up to kFormatVersion
-  kEventsTable = 1,     // event ID -> its Presence
-  kCatalogueTable = 2,  // event ID -> its entry in the catalogue
-  kGroupTable = 7,      // -> the log time, and what restores have left
-  kPlacingTable = 10,   // -> the groups where the catalogue places nothing
-  kRenamesTable = 11,   // event ID -> the highest position that a rename of it has stated
+  kFormatTable = 0,       // -> the log's format, up to kFormatVersion
+  kEventsTable = 1,       // event ID -> its Presence
+  kCatalogueTable = 2,    // event ID -> its entry in the catalogue
+  kGroupTable = 7,        // -> the log time, and what restores have left
+  kPlacingTable = 10,     // -> the groups where the catalogue places nothing
+  kAmendmentsTable = 11,  // event ID, name or demand -> the highest position that has set it
   // Under each event.
   kManifestTable = 3,   // -> the packed manifest
   kImageTable = 4,      // -> the journal's index and the event's state, at some cursor
