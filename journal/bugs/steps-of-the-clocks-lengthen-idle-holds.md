@@ -2,7 +2,7 @@
 
 A developer (a model) found it in the simulator, while making [a test](../changed-tests.md) strict again. It has no script.
 
-**How it showed.** Nine steps of 8 to 38 s, with no request between them, gave a hold more than half a second. Each could give 0.9 s.
+**How it showed.** Nine steps of 8 to 38 s, with no request between them, gave a hold 6.3 s. Each could give 0.9 s.
 
 **Cause.** The entry that follows a step ages no hold, so the real time since the entry before was lost with the step. An idle group logs the time only every 0.9 s.
 

@@ -26,4 +26,7 @@ Bans in every other group were rejected: format 4 has no entry for them, and eac
 
 **What is left.** A group that is gone after such a try. It may have been accepted, and have been switched before it heard so. Nor can two such silent groups be written off, since they could move an event between them, or one for which an event was reserved.
 
+One way remains for the first of those, and was not built. Group 0 could record each acceptance in format 5, and a group that has switched would ask anew. But the others must switch first.
+Once group 0 has its addresses, such a group looks like any empty group that is down. So `upgrade finish` would have to pass over all of those, and would end the way back to 0.3.0 without having seen their replicas.
+
 **Test.** `scenarios.write_offs`, `Enrolment.AnOperatorsNoteIsUndoneOnlyForAGroupThatWaitsAndNeverCame` and `ASilentGroupIsWrittenOffOnlyIfItCanNeverGetAnEvent`. `so_is_one_that_is_gone_after_such_a_try` is expected to fail.
