@@ -19,4 +19,4 @@ If one could, the pair is parted only for a short list of headings, where the ai
 **Cost.** A file that names another aisle for each part of a row is refused, unless its labels or another column part the row there too.
 What no column shows stays unseen: a block of one seat at the end of a row can have the same marks as the end of the block beside it.
 
-**Tests.** `manifest.Venues.HaveExactlyTheirAislesOrAreRefused` draws 10,000 rows with eleven kinds of column. `manifest.Wordings.*` has the testers' cases.
+**Tests.** `manifest.Venues.HaveExactlyTheirAislesOrAreRefused` draws 10,000 rows with twelve kinds of column. `manifest.Wordings.*` has the testers' cases.

@@ -263,8 +263,9 @@ struct AisleColumn {
 };
 
 AisleColumn draw_aisle_column(Dice& dice) {
-  const Labels words = absl::StrSplit(
-      dice.pick({"Y/N", "yes/", "1/0", "TRUE/FALSE", "x/-", "✓/✗", "WAHR/FALSCH", "Ja/Nein"}), '/');
+  const Labels words = absl::StrSplit(dice.pick({"Y/N", "yes/", "1/0", "TRUE/FALSE", "x/-", "✓/✗",
+                                                 "WAHR/FALSCH", "Ja/Nein", "-1/0"}),
+                                      '/');
   const auto flag = [words](bool is_so) { return words[is_so ? 0 : 1]; };
   using Seat = const BlockSeat&;
   const std::vector<AisleColumn> columns{
@@ -281,6 +282,7 @@ AisleColumn draw_aisle_column(Dice& dice) {
        [](Seat seat) { return std::to_string(seat.block + 2); }},
       {"Near aisle", [=](Seat seat) { return flag(seat.nearest() < 2); }, false},
       {"Seats from aisle", [](Seat seat) { return std::to_string(seat.nearest() + 1); }, false},
+      {"Aisle seat", [](Seat seat) { return seat.nearest() == 0 ? "Aisle" : "Inner"; }, false},
       {"Aisle seat", [](Seat seat) { return seat.nearest() == 0 ? "Tak" : "Nie"; }, false},
   };
   return columns[dice.below(columns.size())];

@@ -92,9 +92,9 @@ TEST(Wordings, AStatedAislePartsSeats) {
   EXPECT_EQ(runs_of(singles("Aisle", {"W", "", "N", "N", "", "E"})), "1 2 3|4 5 6");
   EXPECT_EQ(runs_of(singles("Aisle", {"T", "T", "T"})), "1 2 3");
   EXPECT_EQ(runs_of(singles("Aisle seat", {"Ja", "Nein", "Nein", "Ja"})), "1 2 3 4");
-  for (const char* column :
-       {"Aisle\nS,A,1,7,after 4", "Aisle\nS,A,1,7,4/5", "Aisle at\nS,A,1,7,4",
-        "Aisle\nS,A,1,7,centre", "Centre aisle\nS,A,1,7,yes", "Aisle after\nS,A,1,7,D"})
+  for (const char* column : {"Aisle\nS,A,1,7,after 4", "Aisle\nS,A,1,7,4/5", "Aisle at\nS,A,1,7,4",
+                             "Aisle\nS,A,1,7,centre", "Centre aisle\nS,A,1,7,yes",
+                             "HasAisle\nS,A,1,7,1", "Aisle after\nS,A,1,7,D"})
     EXPECT_SAYS(run_with(column), "does not agree");
   EXPECT_EQ(problems(run_with("Aisle,Aisle seats\nS,A,1,7,4,1 & 7")), "");
   EXPECT_EQ(problems(run_with("Aisle left,Aisle side,Aisle\nS,A,1,7,Y,Right,Both")), "");
@@ -118,11 +118,14 @@ TEST(Wordings, AnAisleColumnHasOtherWordsForNo) {
 }
 
 TEST(Wordings, MarksAtTheEndsOfBlocksChangeNothing) {
-  for (const char* heading : {"Aisle", "Aisle seat", "Near aisle", "Aisle armrest"}) {
+  for (const char* heading : {"Aisle", "Aisle seat", "Near aisle", "Aisle armrest", "Aisle note"}) {
     EXPECT_EQ(runs_of(singles(heading, {"Y", "N", "N", "Y"})), "1 2 3 4") << heading;
     EXPECT_EQ(runs_of(singles(heading, {"Y", "Y"})), "1 2") << heading;
   }
-  EXPECT_EQ(runs_of(singles("Aisle surcharge", {"5.00", "0.00", "0.00", "5.00"})), "1 2 3 4");
+  EXPECT_EQ(runs_of(singles("Aisle surcharge", {"£5", "£0", "0.00", "5.00"})), "1 2 3 4");
+  EXPECT_EQ(runs_of(singles("Aisle seat", {"-1", "0", "0", "-1"})), "1 2 3 4");
+  EXPECT_EQ(runs_of(singles("Aisle seat", {"Aisle", "Inner", "Inner", "Aisle"})), "1 2 3 4");
+  EXPECT_EQ(runs_of(singles("Aisle seat", {"Aisle", "Middle", "Window"})), "1 2 3");
   EXPECT_EQ(runs_of(singles("Aisle left,Aisle right", {"Y,N", "N,N", "N,Y"})), "1 2 3");
   for (const std::string blocks : {"Block", "Run"}) {
     EXPECT_EQ(runs_of(singles(blocks + ",Aisle seat", {"a,Y", "a,N", "a,Y", "b,Y", "b,Y", "c,Y"})),
@@ -142,6 +145,8 @@ TEST(Wordings, AnAisleColumnThatLeavesAPairInDoubtIsRefused) {
                                             {"Aisle", "Y Y Y"},
                                             {"Aisle", "N N N S S S"},
                                             {"Aisle right", "Y N N Y"},
+                                            {"Non-aisle", "Y N N Y"},
+                                            {"Aisle", "X X X W W W"},
                                             {"Aisle after", " Middle  "},
                                             {"Aisle after", " ✗  "},
                                             {"Aisle position", "Middle Middle Middle"},

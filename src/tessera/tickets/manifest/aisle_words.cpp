@@ -1,5 +1,6 @@
 #include "tessera/tickets/manifest/aisle_words.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -15,13 +16,13 @@ namespace {
 constexpr absl::string_view kAisles = "aisle gangway walkway";
 constexpr absl::string_view kAboutASeat = "seats seat flag has is on yesno yn";
 constexpr absl::string_view kPlacing =
-    "after before follow preced next prev between break gap split new start left right from "
-    "distance not non centre center middle";
+    "after before follow preced next prev between break gap split start left right from "
+    "distance centre center middle newaisle noaisle nonaisle notaisle noton notan";
 // Under these, a cell names an aisle or describes it.
 constexpr absl::string_view kNaming =
     "number no nr num name id code letter entry entrance exit nearest closest door gate";
 constexpr absl::string_view kDescribing =
-    "width inches cm mm ft m access lighting surcharge supplement premium fee";
+    "width inches cm mm ft m near access lighting surcharge supplement premium fee";
 
 // The heading's letters with "#" for the aisle, and without these words. Spaces do not matter.
 std::string without(std::string_view heading, std::initializer_list<absl::string_view> lists) {
@@ -33,6 +34,18 @@ std::string without(std::string_view heading, std::initializer_list<absl::string
   return absl::StrReplaceAll(letters_of(heading), changes);
 }
 
+AisleKind kind_of(std::string_view heading) {
+  const std::string rest = without(heading, {kAboutASeat});
+  if (among("#after #follows followedby#", rest)) return AisleKind::kAfter;
+  if (among("#before #precedes precededby#", rest)) return AisleKind::kBefore;
+  if (among("# nextto# beside# #adjacent adjacentto#", rest)) return AisleKind::kBeside;
+  const std::string bare = without(heading, {kAboutASeat, "to at of the"});
+  if (among("#left left# #right right# #lhs #rhs", bare)) return AisleKind::kHand;
+  if (among("#side side# #end end#", bare)) return AisleKind::kBeside;
+  return without(heading, {kPlacing}) == without(heading, {}) ? AisleKind::kOther
+                                                              : AisleKind::kPlaced;
+}
+
 bool is_aisle(std::string_view word) { return among({kAisles.data(), kAisles.size()}, word); }
 
 bool is_hand(const std::string& word) {
@@ -42,8 +55,10 @@ bool is_hand(const std::string& word) {
 bool is_cross(std::string_view cell) { return among("✗ ✘ ❌", cell); }
 
 bool is_plain_no(std::string_view cell) {
-  return !is_tick(cell) &&
-         (is_nothing(cell) || says_no(cell) || among("☐ falsch faux falso", folded(cell)));
+  const bool is_zero = cell.find_first_of("123456789") == std::string_view::npos &&
+                       has_digit(cell) && std::ranges::none_of(cell, absl::ascii_isalpha);
+  return !is_tick(cell) && (is_nothing(cell) || is_zero || says_no(cell) ||
+                            among("☐ falsch faux falso não", folded(cell)));
 }
 
 std::vector<std::string> words_in(std::string_view cell) {
@@ -63,79 +78,76 @@ bool says_aisle_seat(std::string_view cell) {
   return absl::EqualsIgnoreCase(text, "aisle") || absl::EqualsIgnoreCase(text, "aisle seat");
 }
 
-AisleKind aisle_kind_of(std::string_view heading) {
-  const std::string rest = without(heading, {kAboutASeat});
-  if (among("#after #follows followedby#", rest)) return AisleKind::kAfter;
-  if (among("#before #precedes precededby#", rest)) return AisleKind::kBefore;
-  if (among("# nextto# beside# #adjacent adjacentto#", rest) || !names_an_aisle(heading))
-    return AisleKind::kBeside;
-  const std::string bare = without(heading, {kAboutASeat, "to at of the"});
-  if (among("#left left# #right right# #lhs #rhs", bare)) return AisleKind::kHand;
-  if (among("#side side# #end end#", bare)) return AisleKind::kBeside;
-  return without(heading, {kPlacing}) == without(heading, {}) ? AisleKind::kOther
-                                                              : AisleKind::kPlaced;
+AisleHeading read_aisle_heading(std::string_view heading) {
+  return {kind_of(heading), without(heading, {kNaming}) == "#",
+          without(heading, {kNaming, kDescribing}) == "#", letters_of(heading).starts_with("has")};
 }
 
 bool is_tick(std::string_view cell) {
   return says_yes(cell) || says_aisle_seat(cell) ||
-         among("* + ✓ ✔ ☑ ✅ ja oui si sí sì sim wahr vrai", folded(cell));
+         among("-1 * + ✓ ✔ ☑ ✅ ja oui si sí sì sim wahr vrai", folded(cell));
 }
 
 void keep_marks(std::span<std::string_view> cells) {
-  const auto has = [&](auto is_so) { return std::ranges::any_of(cells, is_so); };
-  const auto is_position = [](std::string_view cell) {
-    return among("middle window", folded(cell));
+  const auto has = [&](const auto& is_so) { return std::ranges::any_of(cells, is_so); };
+  const auto clear = [&](const auto& is_no) { std::ranges::replace_if(cells, is_no, ""); };
+  const auto is_word = [](std::string_view cell) {
+    return !is_plain_no(cell) && !is_tick(cell) && !has_digit(cell);
   };
-  // A cross, or "Middle", is a no only in a row that has no other way to say that.
-  const bool has_plain_no = has(is_plain_no);
-  const bool has_tick = has(is_tick);
-  // Among names and empty cells, "N" may be the aisle to the north.
-  const bool may_be_names = has(is_nothing) && has([](std::string_view cell) {
-                              return !is_plain_no(cell) && !is_tick(cell) && !has_digit(cell);
-                            });
-  for (std::string_view& cell : cells) {
-    if (has_plain_no ? is_plain_no(cell) && (!may_be_names || cell.size() != 1 || is_nothing(cell))
-                     : is_cross(cell) || (has_tick && is_position(cell)))
-      cell = {};
+  if (has(is_plain_no)) {
+    // Among names and empty cells, "N" may be the aisle to the north.
+    const bool may_be_names = has(is_nothing) && has(is_word);
+    return clear([&](std::string_view cell) {
+      return is_plain_no(cell) && (!may_be_names || cell.size() != 1 || is_nothing(cell));
+    });
   }
+  clear(is_cross);
+  const auto word = std::ranges::find_if(cells, is_word);
+  if (word == cells.end() || !has(is_tick)) return;
+  // A row with ticks has some way to say no, such as its only other word.
+  const bool is_only_word =
+      !has([&](std::string_view cell) { return cell != *word && !is_tick(cell); });
+  clear([&, only = *word](std::string_view cell) {
+    return is_only_word ? cell == only : among("middle window", folded(cell));
+  });
 }
 
-bool describes_an_aisle(std::string_view heading, std::string_view cell, const IsSeat& is_inner) {
+bool describes_an_aisle(AisleHeading heading, std::string_view cell, const IsSeat& is_inner) {
   const std::vector<std::string> words = words_in(cell);
   if (cell.size() > api::kMaxLabelBytes ||
       has_any(words, "centre center central middle mid after before between split inside"))
     return false;
-  if (without(heading, {kNaming}) == "#") {
+  if (heading.names) {
     // "T" and "1" are likelier to be names.
     if (is_tick(cell) && !among("t 1", folded(cell))) return false;
     return words.size() == 1 || std::ranges::none_of(words, is_inner);
   }
-  if (without(heading, {kNaming, kDescribing}) == "#") return true;
+  if (heading.describes) return true;
   // As "Aisle left" = "3".
-  if (aisle_kind_of(heading) == AisleKind::kHand && words.size() == 1) return !is_tick(cell);
+  if (heading.kind == AisleKind::kHand && words.size() == 1) return !is_tick(cell);
   // As "Aisle side" = "Left" for a whole row.
-  return !is_tick(cell) && !words.empty() && aisle_kind_of(heading) != AisleKind::kPlaced &&
+  return !is_tick(cell) && !words.empty() && heading.kind != AisleKind::kPlaced &&
          std::ranges::all_of(words, is_hand);
 }
 
-bool leaves_whole(const Line::Rival& aisle, std::span<const std::string> seats) {
-  if (seats.size() < 2 || is_plain_no(aisle.cell)) return true;
-  const bool is_flag = is_tick(aisle.cell) || is_cross(aisle.cell);
-  const AisleKind kind = aisle_kind_of(aisle.heading);
+bool leaves_whole(const Line::Rival& rival, std::span<const std::string> seats) {
+  if (seats.size() < 2 || is_plain_no(rival.cell)) return true;
+  const bool is_flag = is_tick(rival.cell) || is_cross(rival.cell);
+  const AisleKind kind = rival.aisle.kind;
   if (kind == AisleKind::kAfter || kind == AisleKind::kBefore) {
     // "1" may be a yes, or the seat.
-    if (std::ranges::count(seats, aisle.cell) == 0) return is_flag;
-    return aisle.cell == (kind == AisleKind::kAfter ? seats.back() : seats.front());
+    if (std::ranges::count(seats, rival.cell) == 0) return is_flag;
+    return rival.cell == (kind == AisleKind::kAfter ? seats.back() : seats.front());
   }
   const bool is_of_ends = kind == AisleKind::kBeside || kind == AisleKind::kHand;
-  if (is_of_ends && is_flag) return true;
+  if (is_of_ends && is_flag) return !rival.aisle.says_has;
   const IsSeat is_inner = [&](const std::string& word) {
     return has_digit(word) &&
            std::any_of(seats.begin() + 1, seats.end() - 1,
                        [&](const std::string& seat) { return absl::EqualsIgnoreCase(seat, word); });
   };
-  if (describes_an_aisle(aisle.heading, aisle.cell, is_inner)) return true;
-  return is_of_ends && std::ranges::all_of(words_in(aisle.cell), [&](const std::string& word) {
+  if (describes_an_aisle(rival.aisle, rival.cell, is_inner)) return true;
+  return is_of_ends && std::ranges::all_of(words_in(rival.cell), [&](const std::string& word) {
            return is_hand(word) || word == folded(seats.front()) || word == folded(seats.back());
          });
 }

@@ -56,7 +56,7 @@ class Aisles::Review {
  private:
   struct Marks {
     std::string_view heading;
-    AisleKind kind{};
+    AisleHeading meaning;
     std::vector<std::string_view> cells;  // Empty where the seat has no mark.
 
     [[nodiscard]] bool has(size_t seat) const { return !cells[seat].empty(); }
@@ -65,15 +65,15 @@ class Aisles::Review {
 
   void read(const Cells& column) {
     Marks& marks = columns_.emplace_back(
-        Marks{column.heading, aisle_kind_of(column.heading),
+        Marks{column.heading, column.meaning,
               std::vector<std::string_view>(column.by_seat.begin(), column.by_seat.end())});
     marks.cells.resize(seats_.size());
     keep_marks(marks.cells);
     marks.cells.resize(labels_.size());
     // Both ends of a row cannot have their aisle on the same hand.
-    if (marks.kind == AisleKind::kHand && is_tick(marks.cells[0]) &&
+    if (marks.meaning.kind == AisleKind::kHand && is_tick(marks.cells[0]) &&
         is_tick(marks.cells[seats_.size() - 1]) && joins_last_.back() && joins_last_[1])
-      marks.kind = AisleKind::kPlaced;
+      marks.meaning.kind = AisleKind::kPlaced;
     if (std::all_of(marks.cells.begin(), marks.cells.begin() + std::ssize(seats_),
                     [](std::string_view cell) { return !cell.empty(); }))
       return;
@@ -117,15 +117,16 @@ class Aisles::Review {
 
   [[nodiscard]] Verdict judge(const Marks& marks, size_t first, size_t second) const {
     if (!marks.has(first) && !marks.has(second)) return Verdict::kAdjoin;
-    if (marks.kind == AisleKind::kAfter) return judge_side(marks, first, second);
-    if (marks.kind == AisleKind::kBefore) return judge_side(marks, second, first);
-    if (marks.kind == AisleKind::kPlaced) return Verdict::kInDoubt;
+    if (marks.meaning.kind == AisleKind::kAfter) return judge_side(marks, first, second);
+    if (marks.meaning.kind == AisleKind::kBefore) return judge_side(marks, second, first);
+    if (marks.meaning.kind == AisleKind::kPlaced) return Verdict::kInDoubt;
     const auto is_closed = [&](size_t seat, size_t neighbour) {
       const std::optional<size_t> other = beyond_in_block(seat, neighbour);
       return marks.has(seat) && other && !marks.has(*other);
     };
     // As in N Y Y N, where the aisle can be nowhere else.
-    if (marks.kind == AisleKind::kBeside && is_closed(first, second) && is_closed(second, first))
+    if (marks.meaning.kind == AisleKind::kBeside && is_closed(first, second) &&
+        is_closed(second, first))
       return Verdict::kApart;
     return points_away(marks, first, second) && points_away(marks, second, first)
                ? Verdict::kAdjoin
@@ -152,9 +153,9 @@ class Aisles::Review {
     const std::string_view cell = marks.cells[seat];
     const IsSeat is_number = [](const std::string& word) { return has_digit(word); };
     const bool is_shared = marks.cells[neighbour] == cell;
-    const auto describes = [&] { return describes_an_aisle(marks.heading, cell, is_number); };
+    const auto describes = [&] { return describes_an_aisle(marks.meaning, cell, is_number); };
     if (const std::optional<size_t> other = beyond_in_block(seat, neighbour)) {
-      if (marks.kind == AisleKind::kBeside && marks.has(*other) && !marks.has(neighbour))
+      if (marks.meaning.kind == AisleKind::kBeside && marks.has(*other) && !marks.has(neighbour))
         return true;
       return is_shared && marks.cells[*other] == cell && describes();
     }
@@ -175,7 +176,7 @@ class Aisles::Review {
   std::vector<bool> is_flagged_;  // In some column that does not mark the whole row.
 };
 
-void Aisles::add(const Line& line, bool is_single, bool is_settled) {
+void Aisles::add(const Line& line, bool is_single, bool is_settled, Headings& headings) {
   const size_t seat = seats_.size();
   const Checksum block =
       is_single ? checksum_of(encode(line[Column::kRun], folded(line.part))) : Checksum{};
@@ -188,7 +189,7 @@ void Aisles::add(const Line& line, bool is_single, bool is_settled) {
     });
     if (column == columns_.end()) {
       if (rival.cell.empty() || columns_.size() > kMaxAisleColumns) continue;
-      column = columns_.insert(column, {std::string(rival.heading)});
+      column = columns_.insert(column, {*headings.emplace(rival.heading).first, rival.aisle});
     }
     column->by_seat.resize(seat);
     column->by_seat.emplace_back(rival.cell.substr(0, api::kMaxLabelBytes + 1));
@@ -197,7 +198,7 @@ void Aisles::add(const Line& line, bool is_single, bool is_settled) {
 
 std::vector<api::Row> Aisles::part(std::vector<api::Row> runs,
                                    std::span<const api::Row* const> present, Import& import) const {
-  if (columns_.empty()) return runs;
+  if (columns_.empty() || runs.size() == seats_.size()) return runs;
   const Review review(*this, runs, present);
   std::vector<api::Row> parts;
   size_t seat = 0;

@@ -8,8 +8,11 @@ namespace tessera::manifest {
 
 class Aisles {
  public:
+  // One copy for all rows. It must outlive them.
+  using Headings = std::set<std::string, std::less<>>;
+
   // The row's next seat. `is_settled` says that the event has it already.
-  void add(const Line& line, bool is_single, bool is_settled);
+  void add(const Line& line, bool is_single, bool is_settled, Headings& headings);
 
   // Returns the row's runs, parted at the aisles. `present` has the event's runs of that row.
   std::vector<api::Row> part(std::vector<api::Row> runs, std::span<const api::Row* const> present,
@@ -25,7 +28,8 @@ class Aisles {
     bool is_settled = false;
   };
   struct Cells {
-    std::string heading;
+    std::string_view heading;
+    AisleHeading meaning;
     std::vector<std::string> by_seat;  // Up to the last seat that has the column.
   };
 

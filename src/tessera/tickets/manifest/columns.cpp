@@ -226,7 +226,8 @@ std::optional<RivalColumn> rival_in(size_t at, std::string_view text, const Head
   if (!named.column) {
     const std::optional<Column> guess = guess_at(text);
     if (!guess) return std::nullopt;
-    return RivalColumn{at, *guess, folded(text).find("seat") == std::string::npos};
+    return RivalColumn{at, *guess, folded(text).find("seat") == std::string::npos,
+                       guess == kRun ? read_aisle_heading(text) : AisleHeading{}};
   }
   // A second name for a section cannot double a seat, since each seat may be listed only once.
   if (named.column == kSection || (named.column == kSeat && named.vague) ||

@@ -31,11 +31,30 @@ inline bool is_price(std::optional<Column> column) {
   return column == Column::kPrice || column == Column::kMinorPrice;
 }
 
+// What a mark in a column about aisles says of its seat.
+enum class AisleKind : uint8_t {
+  kAfter,   // "Aisle after"
+  kBefore,  // "Aisle before"
+  kBeside,  // "Aisle seat": there is one on some side of it.
+  kHand,    // "Aisle left". No file says whose left that is.
+  kPlaced,  // "After aisle", "Aisle break": some other way to say where one is.
+  kOther,
+};
+
+// As it is by default, it stands for any heading above a cell that says "Aisle".
+struct AisleHeading {
+  AisleKind kind = AisleKind::kBeside;
+  bool names = false;      // "Aisle", "Entry aisle"
+  bool describes = false;  // "Aisle width"
+  bool says_has = false;   // A run that "has an aisle" may have it anywhere.
+};
+
 // A column that is not read, though it could say what another does.
 struct RivalColumn {
   size_t at = 0;
   Column column{};
   bool vague = false;  // It may have nothing to do with seats.
+  AisleHeading aisle;  // For Column::kRun.
 };
 
 struct Columns {

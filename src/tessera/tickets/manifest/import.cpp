@@ -463,13 +463,14 @@ class Draft {
                                   quoted(seat), first->second));
       }
       if (channel) row.channel_of_seat[seat] = *channel;
-      row.aisles.add(line, !is_run, is_settled);
+      row.aisles.add(line, !is_run, is_settled, aisle_headings_);
       row.stretches.back().row.seats.push_back(std::move(seat));
     }
   }
 
   const ImportOptions& options_;
   Import& import_;
+  Aisles::Headings aisle_headings_;
   Named<Named<RowDraft>> sections_;
   Named<std::optional<api::Money>> tiers_;
   Named<api::Pool> pools_;

@@ -102,9 +102,9 @@ std::string_view without_zero_fraction(std::string_view cell) {
 
 Line line_of(const Header& header, const std::vector<std::string>& cells, size_t number = 0) {
   Line line{.number = number, .seat_is_vague = header.columns.seat_is_vague};
-  for (const auto& [at, column, vague] : header.columns.rivals) {
+  for (const auto& [at, column, vague, aisle] : header.columns.rivals) {
     line.rivals.push_back({column, vague, header.headings[at],
-                           at < cells.size() ? without_zero_fraction(cells[at]) : ""});
+                           at < cells.size() ? without_zero_fraction(cells[at]) : "", aisle});
   }
   for (const size_t at : header.columns.parts) {
     if (at >= cells.size()) break;

@@ -17,6 +17,7 @@ struct Line {
     bool vague = false;
     std::string_view heading;
     std::string_view cell;
+    AisleHeading aisle;
   };
 
   size_t number = 0;
