@@ -133,6 +133,24 @@ void warn_of_left_names(std::vector<Row>& rows) {
   }
 }
 
+// What to do if the originals of a move have lost their votes to copies that rejoined, so that
+// those who know of that can elect nobody. Otherwise nothing.
+std::string advice_for_originals(const server::Statuses& group, const Membership& newest,
+                                 Index own_since) {
+  ReplicaSet may_vote = first_replicas(newest.size());
+  std::vector<int> ahead;
+  for (const auto& [id, status] : group) {
+    if (!newest.votes(id, status.incarnation)) may_vote &= ~only(id);
+    if (status.report.membership.since > own_since) ahead.push_back(id);
+  }
+  if (newest.is_quorum(may_vote)) return {};
+  return fmt::format(
+      ". No leader can come without the copies that took over, so start those. If they are lost, "
+      "stop replica {}, move their data directories away, and start them empty. That loses all "
+      "that was sold since the move",
+      fmt::join(ahead, " and "));
+}
+
 // An earlier incarnation never gets the entry that withdrew its vote, so it reports itself a voter.
 void warn_of_withdrawn_votes(std::vector<Row>& rows) {
   std::map<GroupId, server::Statuses> groups;
@@ -143,11 +161,13 @@ void warn_of_withdrawn_votes(std::vector<Row>& rows) {
     if (!row.status.value || row.ready()) continue;
     const admin::Status& status = *row.status.value;
     const Membership& own = status.report.membership;
-    const Membership newest = server::newest_members(groups[row.target.group]);
+    const server::Statuses& group = groups[row.target.group];
+    const Membership newest = server::newest_members(group);
     if (newest.since > own.since && own.votes(row.target.replica, status.incarnation) &&
         !newest.votes(row.target.replica, status.incarnation)) {
-      row.warnings.emplace_back(
-          "the group has withdrawn its vote, so it counts in no majority until a leader admits it");
+      row.warnings.push_back(
+          "the group has withdrawn its vote, so it counts in no majority until a leader admits it" +
+          (status.report.moved ? advice_for_originals(group, newest, own.since) : ""));
     }
   }
 }
