@@ -16,8 +16,8 @@ To let that vouch begin a line would put lines on disks that no peer has recorde
 **Cost.** A copy's first start takes one more round trip. A peer that stops before the last one has answered must start again.
 
 **What is left.** Once all have run together, the copies have begun their lines. If the operator then vouches for the originals with `--vacated`, and they sell while every peer that knows is down, the group stops when one returns.
-That is a vouch for old disks, and no guard on those hosts can see it. They hold the same bytes whether or not the copies ran, and `--vacated` exists to sell without the absent peers.
+That is a vouch for old disks. They hold the same bytes whether or not the copies ran, so it [takes `--accept-loss`](no-peer-can-tell-the-originals.md).
 When the peer returns, it cannot know whether the copies sold among themselves, so to go on could sell a seat twice. The manual and `status` say when `--vacated` is wrong. Without it, the originals hear the peer first.
 
 **Tests.** In `scenarios.unfinished_move`: `a_replica_that_met_the_abandoned_copies_returns_to_a_selling_group` and `copies_that_met_their_peers_in_turn_leave_no_trace`.
-`a_peer_of_copies_that_were_ready_returns_to_originals_that_did_not_wait_for_it` is expected to fail. `sim.Seeds/LeftBehind.ACopyAsksNoWitnessUntilAllKnowOfTheMove` covers the witnesses.
+`sim.Seeds/LeftBehind.ACopyAsksNoWitnessUntilAllKnowOfTheMove` covers the witnesses.

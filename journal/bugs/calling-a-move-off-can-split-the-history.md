@@ -14,7 +14,7 @@ It also went by the originals' members, and so left out a peer that the copies h
 Our first runbook also skipped the start at which the originals learn of the later line, which a vouch cannot overrule before (script `hosts-13`).
 
 Another tester (a model) called a move off in format 3, beside two peers of 0.3.0 (script `last-1-calling-a-move-off-beside-0.3.0`). Those keep no stays, so nobody told the originals of their successors, and a seat sold twice.
-Now moved files follow the rule for elections whenever such a peer is among the others. We did not extend it to every vouch, since a vouch exists to end waits. `scenarios.previous_hosts.a_move_that_is_called_off_late_keeps_the_sale_of_a_peer_without_stays` runs the steps, and `Stays.AVouchForMovedFilesMayOverrule...` has the rule.
+Now moved files always follow the rule for elections in format 3. We did not extend it to every vouch, since a vouch exists to end waits. `scenarios.previous_hosts.a_move_that_is_called_off_late_keeps_the_sale_of_a_peer_without_stays` runs the steps, and `Stays.MovedFilesMayOverrule...` has the rule.
 The wait for a better log was also reported as one for news of the move, with advice to restart (script `last-5`). It now has its own words, in `Waits.OfACopyThatAllKnowOfAreForABetterLog`.
 
 A copy that has only heard of a later stay in its own line still needs no `--accept-loss`. Its original has booted, and the witnesses cover whatever that did.
@@ -22,10 +22,7 @@ We rejected making every peer a required witness, since one that has lost its di
 
 **Cost.** The second vouch takes `--accept-loss` even if the copies sold nothing, since nothing on this host shows that.
 
-**What is left.** With `--vacated` the originals do not wait, and a peer that starts late can still have another history. The rule for elections also lasts only for that run, so originals that restart before they have a leader go by their witnesses alone. See [the other form](a-called-off-move-stops-the-group.md).
-In format 3, if every unmoved replica runs 0.3.0, nobody tells the originals. A seat that only the copies had sold is then held again without warning. `originals_beside_peers_without_stays_are_told_that_their_copies_took_over` is expected to fail.
-If all three copies had rejoined, the best log gives the originals no vote, so no leader comes and nothing says why (script `last-3`). No fix was tried, and `originals_overrule_copies_that_had_all_rejoined` is expected to fail.
+Three more forms have files of their own: [a restart](a-restart-forgets-an-overruling.md), [originals that no peer can tell](no-peer-can-tell-the-originals.md), and [copies that had all rejoined](originals-of-rejoined-copies-get-no-advice.md).
 
 **Tests.** In `scenarios.unfinished_move`: `originals_that_were_left_behind_get_no_vouch_but_take_the_copies_files` and `originals_that_overrule_their_copies_keep_what_one_peer_has`.
 Without the rule for elections, the second fails only if the peer that lacks the sale stands first. So `Stays.AVouchThatOverrulesASuccessorElectsNoWorseLogThanAPeers` has that rule.
-`Stays.AVouchThatOverrulesASuccessorIsExpectedToForgetThatAtARestart` shows the restart. The first run begins a line and keeps its deed, so the second finds no successor. A fix must store the overruling until the replica has caught up, and none was tried.

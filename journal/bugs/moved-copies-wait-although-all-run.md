@@ -1,6 +1,6 @@
-# Moved copies wait although all replicas run (open)
+# Moved copies wait although all replicas run
 
-A developer (a model) found both forms with `tessera-sim --vouched-moves`. In 1,500 seeds they lost no sale. Neither has been shown on real processes, and no fix was built.
+A developer (a model) found both forms with `tessera-sim --vouched-moves`. In 1,500 seeds they lost no sale. Neither has been shown on real processes. The first is fixed, and the second is open.
 
 ## A witness is wiped halfway
 
@@ -12,7 +12,7 @@ If a witness that it needs is wiped between the two, it waits for that witness f
 | Option | Verdict |
 |---|---|
 | Let the vouch stand in at the second step too, once all have answered | No. Every copy passes through that state, so it would drop witnesses that still exist, and with them what its original has sold since the vouch |
-| Forget a witness once another disk answers for its place | The likely fix. But testimony does not say which of the two disks is the later, so a late answer could cost a witness that still exists. That needs an argument first |
+| **Forget a witness once another disk runs in its place** | Chosen, for a copy that was vouched for and has no floor yet. Testimony does not say which of two disks is the later, so it goes by the roster, which orders statuses by their runs. The copy is then where a restart would put it, so it takes no step that it could not take before |
 
 ## A copy and an old host wait for each other
 
@@ -21,4 +21,4 @@ If a witness that it needs is wiped between the two, it waits for that witness f
 **Cause.** A copy waits until every other place has recorded its line, and by [rule 3](../lines-of-stays.md) an old copy's answer does not count. The old copy rejoins only under a leader.
 The wait has a reason: the old copy's successor may still run somewhere, has not recorded the new lines, and could sell with their originals. To count the old copy would allow that. Only the operator knows that the successor is gone, and says so by emptying the old host, or with `vouch --vacated`.
 
-**Tests.** `LeftBehind.CopiesAreExpectedToWaitForAWitnessThatIsWipedHalfway` and `LeftBehind.CopiesAreExpectedToWaitForAnOldHostThatWaitsForALeader` in the simulator. Each asserts the stop, and that the restart or the emptied host ends it with the sale kept.
+**Tests.** `LeftBehind.CopiesDoWithoutAWitnessThatIsWipedHalfway` in the simulator. `LeftBehind.CopiesAreExpectedToWaitForAnOldHostThatWaitsForALeader` asserts the stop, and that the emptied host ends it with the sale kept.

@@ -28,6 +28,11 @@ An old copy of 0.3.0 does not rejoin until it is upgraded or emptied.
 - A successor that goes back to 0.3.0 tells its deed. A peer of 0.3.0 keeps it, and can pass it to the old copy, which then holds the same list as the successor.
 - In format 3, 0.3.0 reads no stays, so it can show no deed. Let a successor go back before A and B have seen it acknowledge anything new. It then sends them what its old copy would, so to refuse the one is to refuse the other.
 
+**Why no guard refuses the rest.** Files that 0.3.0 wrote last have no end block until `vacate` adds one. So if the old host ran 0.3.0 at the move and `vacate` was skipped, `vouch` already refuses the copy, unless its mark came along.
+That leaves old hosts that ran this release, and are taken back to 0.3.0 after the move. Neither `vouch` nor the copies can see that coming, so a guard would have to refuse every move before the switch that cannot prove `vacate`.
+But a script that follows 0.3.0's manual copies first, and gives the copies and their peers [the very same bytes](../lines-of-stays.md#a-majority-that-moves-without-vacate) as a move without `vacate`. To refuse the one is to refuse the other, also if the guard acts only beside peers of 0.3.0.
+The remedy would be `--vacated`, which begins no line, so one wrong word would also free the old hosts that do run this release. `scenarios.previous_moves.its_log_gets_no_plain_vouch_if_vacate_was_skipped` pins the refusal that there is.
+
 **Tests.** In `scenarios.previous_hosts`: `two_old_hosts_of_the_previous_release_stay_behind` and `moved_replicas_go_back_to_the_previous_release_and_reboot`.
 Three are expected to fail, one for each form that is left: `old_hosts_stay_behind_beside_two_peers_of_the_previous_release`, `old_hosts_stay_behind_after_their_copies_have_gone_back` and `old_hosts_of_the_previous_release_stay_behind_in_format_3`.
 With one peer of 0.3.0 and no copy that went back, the old hosts stayed behind.

@@ -192,8 +192,7 @@ TEST_P(LeftBehind, CopiesVoteAgainAtASecondVouch) {
   world.reset();  // The oracle holds them to what their successors have acknowledged.
 }
 
-// The next two are known issues. Each asserts the stop, and then that the manual's step ends it.
-TEST_P(LeftBehind, CopiesAreExpectedToWaitForAWitnessThatIsWipedHalfway) {
+TEST_P(LeftBehind, CopiesDoWithoutAWitnessThatIsWipedHalfway) {
   world->fabric().set_filter({});
   buy_the_seats();
   wait(200ms);
@@ -209,12 +208,10 @@ TEST_P(LeftBehind, CopiesAreExpectedToWaitForAWitnessThatIsWipedHalfway) {
   node(b).wipe();
   world->fabric().set_filter({});
   node(b).start();
-  expect_no_leader_among(world->all());
-  for (const ReplicaId id : {c, d, e}) node(id).kill();
-  start_all();
   EXPECT_FALSE(seats_are_free());
 }
 
+// A known issue. It asserts the stop, and then that the manual's step ends it.
 TEST_P(LeftBehind, CopiesAreExpectedToWaitForAnOldHostThatWaitsForALeader) {
   world->fabric().set_filter({});
   move({c});

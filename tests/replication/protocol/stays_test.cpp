@@ -129,30 +129,58 @@ TEST_F(Stays, AVouchThatOverrulesASuccessorElectsNoWorseLogThanAPeers) {
   EXPECT_EQ(probation.awaited(), only(3));
 }
 
-TEST_F(Stays, AVouchForMovedFilesMayOverruleASuccessorThatAnOlderPeerCannotName) {
-  context.format = context.pledged = wire::kStaysFormat - 1;
-  const consensus::Stays stays(parts, Proof::kMoved);
-  for (const ReplicaId id : {1, 2, 3}) hear(id, {.readiness = Readiness::kProven});
-  hear(4, {.readiness = std::nullopt});
-  EXPECT_TRUE(stays.overrules());
-  hear(4, {.readiness = Readiness::kProven});
-  EXPECT_FALSE(stays.overrules());
+TEST_F(Stays, MovedFilesMayOverruleASuccessorThatNoPeerRecordedBeforeThePledge) {
+  for (const Proof proof : {Proof::kMoved, Proof::kMovedWithoutVouch}) {
+    const consensus::Stays stays(parts, proof);
+    context.pledged = wire::kStaysFormat - 1;
+    EXPECT_TRUE(stays.overrules());
+    context.pledged = wire::kStaysFormat;
+    EXPECT_FALSE(stays.overrules());
+  }
 }
 
-// A known issue. Turn the last assertion round once it is mended.
-TEST_F(Stays, AVouchThatOverrulesASuccessorIsExpectedToForgetThatAtARestart) {
+TEST_F(Stays, AnOverrulingOutlastsRestartsAndRebootsUntilItHasCaughtUp) {
   log.save_stays({{0, Incarnation::kFounder, uint64_t{1} << wire::Stay::kLineShift}});
-  const auto a_run_allows_a_worse_log = [this] {
-    consensus::Stays stays(parts, Proof::kVouched);
-    const consensus::Probation probation(parts, stays, Proof::kVouched);
-    for (const ReplicaId id : {1, 2}) EXPECT_FALSE(stays.on_answer(id, answer_of(id)));
-    EXPECT_TRUE(probation.allows({Term{1}, Index{9}}));
-    log.on_synced(writes);
-    return probation.allows({Term{1}, Index{8}});
+  const auto a_run_overrules = [this](Proof proof, bool catches_up = false) {
+    consensus::Stays stays(parts, proof);
+    stays.poll();
+    for (int round = 0; round < 2; ++round) {
+      for (const ReplicaId id : {1, 2, 3, 4})
+        EXPECT_FALSE(stays.on_answer(id, answer_of(id, stays.own_to_tell())));
+      log.on_synced(writes);
+    }
+    EXPECT_TRUE(stays.settled());
+    if (catches_up) stays.on_caught_up();
+    return stays.overrules();
   };
-  hear(3, {.last = Index{9}, .last_term = Term{1}});
-  EXPECT_FALSE(a_run_allows_a_worse_log());
-  EXPECT_TRUE(a_run_allows_a_worse_log());
+  for (const Proof proof :
+       {Proof::kVouched, Proof::kVouched, Proof::kMoved, Proof::kMovedWithoutVouch, Proof::kNone})
+    EXPECT_TRUE(a_run_overrules(proof));
+  EXPECT_FALSE(a_run_overrules(Proof::kMoved, true));
+  EXPECT_FALSE(a_run_overrules(Proof::kMoved));
+}
+
+TEST_F(Stays, AReturnBeginsALineOnlyOnceAVoterThatWasNotAwayHasAnswered) {
+  consensus::Stays stays(parts, Proof::kReturned);
+  for (const ReplicaId id : {1, 2, 3, 4}) {
+    wire::StayAnswer answer = answer_of(id);
+    answer.was_away = id != 4;
+    if (id == 4) answer.incarnation = Incarnation{9};
+    EXPECT_FALSE(stays.on_answer(id, answer));
+  }
+  EXPECT_TRUE(stays.untold());
+  EXPECT_TRUE(log.stays().empty());
+  EXPECT_FALSE(stays.on_answer(3, answer_of(3)));
+  EXPECT_FALSE(stays.untold());
+  EXPECT_FALSE(log.stays().empty());
+}
+
+TEST_F(Stays, OfThePreviousReleaseNeedNoDeedForALineFromBeforeThePledge) {
+  consensus::Stays stays(parts, Proof::kNewest);
+  const uint64_t number = uint64_t{1} << wire::Stay::kLineShift | wire::Stay::kUnpledged;
+  log.save_stays({{1, Incarnation::kFounder, number, 5}});
+  EXPECT_FALSE(stays.on_ask(header(1, 0), {.asker = 1, .incarnation = Incarnation::kFounder}));
+  EXPECT_EQ(take_sent<wire::StayAnswer>().size(), 1);
 }
 
 TEST_F(Stays, AVouchThatOverrulesASuccessorHeedsAVoterThatWasAdmittedSince) {

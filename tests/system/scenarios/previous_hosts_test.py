@@ -1,5 +1,7 @@
 """Machines that run the previous release, which knows less of stays."""
 
+import shutil
+
 import previous_release_test
 from machines import all_ready, bring_up, get_ready, hold, sell, selling, start, stop
 from previous_release_test import OLD
@@ -150,7 +152,6 @@ def test_a_moved_majority_goes_back_and_is_switched_by_the_previous_release():
     assert not any("new incarnation" in machine.log() for machine in machines)
 
 
-@known_issue
 def test_a_restart_stops_nothing_after_only_the_moved_replicas_went_back_and_switched():
     cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
     stop(a, b, c, d, e)
@@ -162,9 +163,16 @@ def test_a_restart_stops_nothing_after_only_the_moved_replicas_went_back_and_swi
     bring_up(*copies)
     eventually(lambda: cluster("upgrade", "finish", program=OLD, check=False).returncode == 0,
                "the switch")
-    a.stop()
-    a.start()
-    promise(within(10, lambda: all_ready(a, b, *copies)), "the restart stopped the group")
+    machines = a, b, *copies
+    for machine in a, copies[0]:
+        machine.stop()
+        machine.start()
+        promise(within(PATIENCE_S, lambda: all_ready(*machines)), f"{machine.name} stops it")
+    promise("conflict" in hold(cluster).stdout, "the sale was lost")
+    stop(*copies)
+    run(PROGRAM, *copies)
+    bring_up(*copies)
+    assert not any("new incarnation" in machine.log() for machine in machines)
 
 
 def test_a_move_that_is_called_off_late_keeps_the_sale_of_a_peer_without_stays():
@@ -181,7 +189,7 @@ def test_a_move_that_is_called_off_late_keeps_the_sale_of_a_peer_without_stays()
     for copy in copies:
         copy("vacate")
     for original in c, d, e:
-        original("vouch", "--yes")
+        original("vouch", "--yes", "--accept-loss")
     machines = a, b, c, d, e
     start(*machines)
     promise(get_ready(machines, lambda: any("stopped answering" in one.log() for one in machines)),
@@ -189,8 +197,7 @@ def test_a_move_that_is_called_off_late_keeps_the_sale_of_a_peer_without_stays()
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
 
 
-@known_issue
-def test_originals_beside_peers_without_stays_are_told_that_their_copies_took_over():
+def test_originals_that_no_peer_would_tell_of_their_copies_get_no_plain_vouch():
     cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
     stop(a, b, c, d, e)
     run(OLD, a, b)
@@ -204,14 +211,14 @@ def test_originals_beside_peers_without_stays_are_told_that_their_copies_took_ov
     stop(*copies)
     for copy in copies:
         copy("vacate")
-    for original in originals:
+    for original, copy in zip(originals, copies):
+        done = original("vouch", "--yes", check=False)
+        promise("move it back instead" in done.stderr, "it vouches for files that lack a sale")
+        shutil.rmtree(original.data)
+        shutil.copytree(copy.data, original.data)
         original("vouch", "--yes")
-    start(a, b, *originals)
-
-    def told():
-        return any(LEFT_BEHIND in original.log() for original in originals)
-    promise(get_ready((a, b, *originals), told) or told(), "they neither sell nor are told")
-    promise(told() or hold(cluster).returncode != 0, "the seat was held again, with no warning")
+    bring_up(a, b, *originals)
+    promise("conflict" in hold(cluster).stdout, "the sale was lost")
 
 
 def fill_the_log(cluster, machine):

@@ -11,7 +11,7 @@ from rig import Cluster
 from scenario import promise
 
 
-def test_its_log_is_taken_without_a_loss_if_it_was_copied_after_vacate():
+def sell_and_stop():
     cluster = Cluster.init(flags=("--log-format", 4), **SMALL_LOG)
     for replica in range(3):
         cluster.start(0, replica, program=OLD)
@@ -19,6 +19,18 @@ def test_its_log_is_taken_without_a_loss_if_it_was_copied_after_vacate():
     cluster.stop((0, 2))
     sell(cluster, 1)
     cluster.stop()
+    return cluster
+
+
+def test_its_log_gets_no_plain_vouch_if_vacate_was_skipped():
+    cluster = sell_and_stop()
+    shutil.rmtree(cluster.marks(0, 0))
+    done = vouch(cluster, 0)
+    promise(done.returncode != 0 and "after `tessera vacate`" in done.stderr, done)
+
+
+def test_its_log_is_taken_without_a_loss_if_it_was_copied_after_vacate():
+    cluster = sell_and_stop()
     cluster("vacate", "--group", 0, "--replica", 0, "--marks", cluster.marks(0, 0))
     shutil.rmtree(cluster.marks(0, 0))
     done = vouch(cluster, 0, "--vacated")

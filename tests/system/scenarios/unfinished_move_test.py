@@ -6,10 +6,11 @@ import signal
 from pathlib import Path
 
 import scenario
-from machines import bring_up, get_ready, hold, sell, selling, start, stop
-from scenario import PATIENCE_S, eventually, known_issue, promise, within
+from machines import all_ready, bring_up, get_ready, hold, sell, selling, start, stop
+from scenario import PATIENCE_S, eventually, promise, within
 
 LEFT_BEHIND = "its files were left behind"
+UNTOLD = "no replica can tell whether the copies have sold"
 
 
 def move(*machines):
@@ -19,6 +20,13 @@ def move(*machines):
     for copy in copies:
         copy("vouch", "--yes")
     return copies
+
+
+def move_back(copies, originals):
+    for original, copy in zip(originals, copies):
+        shutil.rmtree(original.data)
+        shutil.copytree(copy.data, original.data)
+        original("vouch", "--yes")
 
 
 def await_their_wait_for(place, *copies):
@@ -32,7 +40,7 @@ def call_off(copies, originals):
     for copy in copies:
         copy("vacate")
     for original in originals:
-        original("vouch", "--yes", "--vacated")
+        original("vouch", "--yes", "--vacated", "--accept-loss")
     bring_up(*originals)
 
 
@@ -74,19 +82,79 @@ def test_copies_that_met_their_peers_in_turn_leave_no_trace():
     promise_that_it_joins(b, (c, d, e))
 
 
-@known_issue
-def test_a_peer_of_copies_that_were_ready_returns_to_originals_that_did_not_wait_for_it():
+def promise_a_refusal(original, *flags):
+    done = original("vouch", "--yes", *flags, check=False)
+    promise(done.returncode != 0 and "a copy of them may have sold" in done.stderr,
+            f"it says: {done.stdout}{done.stderr}")
+
+
+def test_originals_do_not_skip_the_peers_that_would_tell_them_of_their_copies():
     cluster, (a, b, c, d, e) = selling()
     stop(a, b, c, d, e)
     copies = move(c, d, e)
     bring_up(a, b, *copies)
     stop(a, b, *copies)
-    call_off(copies, (c, d, e))
+    for copy in copies:
+        copy("vacate")
+    for original in c, d, e:
+        promise_a_refusal(original, "--vacated")
+        original("vouch", "--yes")
+        promise_a_refusal(original, "--vacated")
+    start(c, d, e)
+    await_their_wait_for(f"{a.place} and {b.place}", c, d, e)
+    c.reboot()
+    promise_a_refusal(c, "--vacated")
+
+
+def call_off_a_move_of_all(size):
+    """The copies have sold a seat."""
+    cluster, originals = selling(size)
+    stop(*originals)
+    copies = move(*originals)
+    bring_up(*copies)
     sell(cluster)
-    b.start()
-    signs = "its proof is stale", "stopped answering"
-    promise(not within(PATIENCE_S / 4, lambda: any(
-        sign in original.log() for sign in signs for original in (c, d, e))), "the group stopped")
+    stop(*copies)
+    for copy in copies:
+        copy("vacate")
+    return cluster, originals, copies
+
+
+def promise_that_they_ask_for_the_loss(cluster, machines):
+    seen = [len(machine.log()) for machine in machines]
+    start(*machines)
+    eventually(lambda: any(machine.is_ready() for machine in machines) or all(
+        UNTOLD in machine.log()[since:] for machine, since in zip(machines, seen)), "the advice")
+    promise(hold(cluster, timeout="1s").returncode != 0, "the seat was held again")
+
+
+def test_originals_that_were_all_moved_sell_only_once_the_loss_is_accepted():
+    cluster, originals, _ = call_off_a_move_of_all(3)
+    for original in originals:
+        original("vouch", "--yes")
+    promise_that_they_ask_for_the_loss(cluster, originals)
+    for original in originals:
+        original.reboot()
+    promise_that_they_ask_for_the_loss(cluster, originals)
+    originals[0].stop()
+    originals[0]("vouch", "--yes", "--accept-loss")
+    originals[0].start()
+    sell(cluster)
+
+
+def test_originals_that_were_all_moved_take_the_copies_files_instead():
+    cluster, originals, copies = call_off_a_move_of_all(3)
+    for original in originals:
+        original("vouch", "--yes")
+    promise_that_they_ask_for_the_loss(cluster, originals)
+    stop(*originals)
+    move_back(copies, originals)
+    bring_up(*originals)
+    promise("conflict" in hold(cluster).stdout, "the sale was lost")
+
+
+def test_the_original_of_a_lone_replica_gets_no_plain_vouch():
+    _, (original,), _ = call_off_a_move_of_all(1)
+    promise_a_refusal(original)
 
 
 def call_off_too_late(new_disks=False):
@@ -118,10 +186,7 @@ def test_originals_that_were_left_behind_get_no_vouch_but_take_the_copies_files(
     for flags in (), ("--vacated",):
         done = originals[0]("vouch", "--yes", *flags, check=False)
         promise("may have sold since" in done.stderr, "it vouches for files that lack a sale")
-    for original, copy in zip(originals, copies):
-        shutil.rmtree(original.data)
-        shutil.copytree(copy.data, original.data)
-        original("vouch", "--yes")
+    move_back(copies, originals)
     bring_up(*peers, *originals)
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
 
@@ -137,13 +202,20 @@ def test_originals_that_overrule_their_copies_keep_what_one_peer_has():
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
 
 
-@known_issue
-def test_originals_overrule_copies_that_had_all_rejoined():
+def test_originals_whose_lost_copies_had_all_rejoined_sell_by_the_advised_steps():
     cluster, peers, originals, _ = call_off_too_late(new_disks=True)
     for original in originals:
         original("vouch", "--yes", "--accept-loss")
     start(*peers, *originals)
-    promise("conflict" in hold(cluster, timeout="10s").stdout, "the group does not answer")
+    advice = "stop replica 0 and 1, move their data directories away, and start them empty"
+    promise(within(PATIENCE_S, lambda: advice in cluster("status", check=False).stdout),
+            "status names no next step")
+    stop(*peers)
+    for peer in peers:
+        shutil.rmtree(peer.data)
+    start(*peers)
+    promise(within(PATIENCE_S, lambda: all_ready(*peers, *originals)), "no leader comes")
+    sell(cluster, 4)
 
 
 def test_a_vacated_copy_beside_a_leader_is_told_how_it_can_start():

@@ -29,7 +29,7 @@ void refuse_root_for_another_user(const std::filesystem::path& data, const char*
 // witnesses. Returns false if they were not moved.
 bool end_move(storage::Disk& disk, const Options& options, Incarnation incarnation) {
   const storage::DirectoryOptions here = directory_options(options);
-  if (!storage::has_move_record(disk, here, incarnation)) return false;
+  if (!storage::read_move_record(disk, here, incarnation)) return false;
   const auto lock = storage::take_lock(disk, here.folder);
   storage::erase_memory(here.owner);  // First, since only the record lets a repeat get this far.
   storage::remove_move_record(disk, here, incarnation);

@@ -41,6 +41,22 @@ void record_end(Disk& disk, const DirectoryOptions& options, const Identity& ide
   writer.record_end(log);
 }
 
+// Whether that log has been written under no other mark since this one.
+bool ran_here_last(Disk& disk, const DirectoryOptions& options, const Mark& mark, Checksum life,
+                   const Path& segments, const LogEnd& end) {
+  const auto read_from = [&](const LogEnd& known) {
+    return read_log(disk, segments, life, known, [](auto...) { return true; });
+  };
+  if (mark.end().frame < end.frame) {
+    const FoundLog log = read_from(mark.end());
+    return log.problem.empty() && !mark.has_foreign_writes(log);
+  }
+  if (mark.end().checksum == end.checksum) return true;
+  // It may be the shorter only because this host has booted since it left.
+  const std::optional<LogEnd> since = idle_since(disk, options, mark.end());
+  return !since || !mark.has_foreign_writes(read_from(*since));
+}
+
 }  // namespace
 
 std::vector<Path> vacate(Disk& disk, const DirectoryOptions& options) {
@@ -68,16 +84,23 @@ void refuse_if_vacated(Disk& disk, const DirectoryOptions& options) {
       options.folder.string(), file.string()));
 }
 
-bool has_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation) {
-  return std::ranges::any_of(marks_here(disk, options), [&](const Path& mark) {
-    return disk.exists(move_record(mark, incarnation));
-  });
+std::optional<Move> read_move_record(Disk& disk, const DirectoryOptions& options,
+                                     Incarnation incarnation) {
+  for (const Path& mark : marks_here(disk, options)) {
+    const Path file = move_record(mark, incarnation);
+    if (disk.exists(file)) return disk.open(file)->size() == 0 ? Move::kArrived : Move::kReturned;
+  }
+  return std::nullopt;
 }
 
-void write_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation) {
+void write_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation,
+                       Move move) {
   make_folders(disk, options.marks_folder);
   replace_file(disk, move_record(mark_file(options.marks_folder, options.owner), incarnation),
-               [](File& /*empty*/) {});
+               [&](File& out) {
+                 if (move == Move::kReturned)
+                   write_wrapped(out, 0, Magic::kMark, {}, disk.block_bytes());
+               });
 }
 
 void remove_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation) {
@@ -90,7 +113,7 @@ void remove_move_record(Disk& disk, const DirectoryOptions& options, Incarnation
 Proof proof_of_vouch(Disk& disk, const DirectoryOptions& options, const Identity& identity,
                      const Path& segments, const LogEnd& end) {
   if (options.original_vacated) return Proof::kVouched;
-  if (has_move_record(disk, options, identity.incarnation)) return Proof::kMoved;
+  if (read_move_record(disk, options, identity.incarnation)) return Proof::kMoved;
   const Checksum life = life_of(identity);
   for (const Path& file : marks_here(disk, options)) {
     const std::optional<Mark> mark = Mark::open(disk, file, life);
@@ -98,20 +121,19 @@ Proof proof_of_vouch(Disk& disk, const DirectoryOptions& options, const Identity
     const bool only_changed_folders =
         mark->is_vacated() && file.parent_path() != options.marks_folder;
     if (mark->is_copy() && !only_changed_folders) continue;
-    const auto read_from = [&](const LogEnd& known) {
-      return read_log(disk, segments, life, known, [](auto...) { return true; });
-    };
-    if (mark->end().frame >= end.frame) {
-      if (mark->end().checksum == end.checksum) return Proof::kVouched;
-      // It may be the shorter only because this host has booted since it left.
-      const std::optional<LogEnd> since = idle_since(disk, options, mark->end());
-      if (!since || !mark->has_foreign_writes(read_from(*since))) return Proof::kVouched;
-    } else if (const FoundLog log = read_from(mark->end());
-               log.problem.empty() && !mark->has_foreign_writes(log)) {
-      return Proof::kVouched;
-    }
+    if (ran_here_last(disk, options, *mark, life, segments, end)) return Proof::kVouched;
   }
   return Proof::kMoved;
+}
+
+bool calls_a_move_off(Disk& disk, const DirectoryOptions& options, const Identity& identity,
+                      const Path& segments, const LogEnd& end) {
+  const Checksum life = life_of(identity);
+  const auto mark = Mark::open(disk, mark_file(options.marks_folder, options.owner), life);
+  if (!mark) return false;
+  const bool was_away = mark->is_vacated() ||
+                        read_move_record(disk, options, identity.incarnation) == Move::kReturned;
+  return was_away && ran_here_last(disk, options, *mark, life, segments, end);
 }
 
 }  // namespace tessera::storage

@@ -13,11 +13,17 @@ std::vector<Path> vacate(Disk& disk, const DirectoryOptions& options);
 // Throws Refusal if the mark is vacated, whatever the data directory holds.
 void refuse_if_vacated(Disk& disk, const DirectoryOptions& options);
 
-// The move record is an empty file beside the mark. It says that this incarnation came from another
-// machine and has not caught up since, so its peers may not know. Unlike a proof, it outlasts a
-// reboot.
-bool has_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation);
-void write_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation);
+enum class Move : uint8_t {
+  kArrived,   // The files came from another machine.
+  kReturned,  // They were vacated here, and then their move was called off.
+};
+
+// The move record is a small file beside the mark. It says that this incarnation has moved and has
+// not caught up since, so its peers may not know. Unlike a proof, it outlasts a reboot.
+std::optional<Move> read_move_record(Disk& disk, const DirectoryOptions& options,
+                                     Incarnation incarnation);
+void write_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation,
+                       Move move = Move::kArrived);
 void remove_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation);
 
 // What a vouch for that life amounts to: Proof::kMoved if it may have come from a machine on which
@@ -25,5 +31,9 @@ void remove_move_record(Disk& disk, const DirectoryOptions& options, Incarnation
 // Call it before the mark is reset.
 Proof proof_of_vouch(Disk& disk, const DirectoryOptions& options, const Identity& identity,
                      const Path& segments, const LogEnd& end);
+// Whether such a vouch calls a move off: these are the files that `vacate` left on this machine,
+// and they have not caught up since.
+bool calls_a_move_off(Disk& disk, const DirectoryOptions& options, const Identity& identity,
+                      const Path& segments, const LogEnd& end);
 
 }  // namespace tessera::storage

@@ -39,7 +39,14 @@ void Probation::on_testimony(const wire::PeerHeader& from, wire::Testimony testi
   if (waiting()) hindered_ = context.now;
   if (abstains()) led_ = context.now;
   witnesses_->hear(from, std::move(testimony), parts_.log.end(), context.membership);
-  if (stays_.vouched() && waiting() && witnesses_->answered() == context.others()) {
+  if (!stays_.vouched() || !abstains()) return;
+  // A witness whose place runs on another disk by now will never give a floor.
+  const auto is_gone = [&](const wire::Stay& stay) {
+    return stay.id == from.from && stay.incarnation != from.incarnation;
+  };
+  if (parts_.roster[from.from].header.incarnation == from.incarnation)
+    witnesses_->dismiss(is_gone, parts_.log.end(), context.membership);
+  if (waiting() && witnesses_->answered() == context.others()) {
     TESSERA_MARK("a vouch stands in for witnesses");
     witnesses_.reset();
   }
@@ -172,6 +179,7 @@ ReplicaSet Probation::awaited() const {
   if (stays_.astray() || context.now < began_ + kQuietWait * context.settings.election_timeout) {
     return 0;
   }
+  if (stays_.untold()) return context.others();
   if (!stays_.left_behind()) {
     const ReplicaSet unaware = stays_.confirmed() ? 0 : context.others() & ~stays_.heard();
     if (stays_.moved() && unaware != 0) return unaware;

@@ -61,7 +61,7 @@ class Probation {
   [[nodiscard]] bool reaches_floor(Reach end) const {
     return !witnesses_ || (floor() && end >= *floor());
   }
-  // If its vouch overrules a successor, the voters that have shown it a better log than that.
+  // If it overrules a successor, the voters that have shown it a better log than that.
   [[nodiscard]] ReplicaSet holders_beyond(Reach end) const;
   // The best log that it may help to elect, of the peers that it can reach.
   [[nodiscard]] ReplicaId best_witness() const;

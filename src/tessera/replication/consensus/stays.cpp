@@ -34,13 +34,13 @@ Stays::Stays(Parts& parts, Proof proof)
     : parts_(parts),
       trusted_(parts.context.settings.trust_unproven_disks || TESSERA_PLANTED("no_probation") ||
                TESSERA_PLANTED("stale_proof_counts")),
-      vouched_(proof == Proof::kVouched || proof == Proof::kMoved),
-      moved_(proof == Proof::kMoved || proof == Proof::kMovedWithoutVouch),
-      must_begin_(asks_first() ? trusted_ : proof != Proof::kNewest) {
+      vouched_(proof == Proof::kVouched || proof == Proof::kMoved || proof == Proof::kReturned),
+      moved_(proof >= Proof::kMoved),
+      must_begin_(asks_first() ? trusted_ : proof != Proof::kNewest),
+      away_(proof >= Proof::kReturned) {
   const wire::Stay stay = own();
   std::vector<wire::Stay> stays = parts.log.stays();
-  succeeded_ = !has_deed(stays, stay);
-  if (!succeeded_ || stay.is_hearsay()) return;
+  if (has_deed(stays, stay) || stay.is_hearsay()) return;
   // Under 0.3.0 these files have outbid their successor.
   std::ranges::replace(stays, stay, wire::Stay{stay.id, stay.incarnation, stay.deed().number});
   parts.log.save_stays(std::move(stays));
@@ -68,6 +68,16 @@ void Stays::on_exposed() {
   confirmed_ = vouched_ = false;
 }
 
+void Stays::on_caught_up() {
+  must_begin_ = vouched_ = moved_ = false;
+  if (was_succeeded()) record({own().deed()});
+}
+
+bool Stays::was_succeeded() const {
+  const wire::Stay stay = own();
+  return stay.line() != 0 && std::ranges::count(parts_.log.stays(), stay.deed()) == 0;
+}
+
 bool Stays::is_left_behind(const wire::Stay& stay) const {
   return stay.is_hearsay() ||
          stay.line() < latest_stay(parts_.log.stays(), stay.id, stay.incarnation).line();
@@ -75,8 +85,9 @@ bool Stays::is_left_behind(const wire::Stay& stay) const {
 
 bool Stays::lacks_deed(ReplicaId id, Incarnation incarnation,
                        const std::vector<wire::Stay>& told) const {
-  return !has_deed(told, std::max(latest_stay(told, id, incarnation),
-                                  latest_stay(parts_.log.stays(), id, incarnation)));
+  const wire::Stay latest = std::max(latest_stay(told, id, incarnation),
+                                     latest_stay(parts_.log.stays(), id, incarnation));
+  return (latest.number & wire::Stay::kUnpledged) == 0 && !has_deed(told, latest);
 }
 
 void Stays::note_older_copy(const peers::Sender& from) {
@@ -161,15 +172,20 @@ void Stays::ask_anew() {
 
 void Stays::begin() {
   const peers::Context& context = parts_.context;
-  constexpr int kShift = wire::Stay::kLineShift;
-  constexpr uint64_t kLatestTime = uint64_t{1} << (kShift - 1);  // No clock may begin a line.
+  constexpr uint64_t kUnpledged = wire::Stay::kUnpledged;
+  constexpr uint64_t kLatestTime = kUnpledged / 2;  // No clock may change a line.
   const wire::Stay last = own();
-  const uint64_t line = last.line() + (moved_ || last.is_hearsay() ? 1 : 0);
-  const uint64_t number = line << kShift | std::min<uint64_t>(context.wall_clock, kLatestTime);
+  uint64_t line_bits = last.number & ~(kUnpledged - 1);
+  if (moved_ || last.is_hearsay()) {
+    line_bits = (last.line() + 1) << wire::Stay::kLineShift;
+    if (context.pledged < wire::kStaysFormat) line_bits |= kUnpledged;
+  }
+  const uint64_t number = line_bits | std::min<uint64_t>(context.wall_clock, kLatestTime);
   const wire::Stay stay{context.id, context.incarnation, std::max(last.number + 1, number),
                         std::clamp<uint64_t>(context.run.low, 1, wire::Stay::kDeedRun - 1)};
-  record(stay.line() == 0 ? std::vector{stay} : std::vector{stay, stay.deed()});
-  must_begin_ = false;
+  const wire::Stay deed = was_succeeded() ? stay.claim() : stay.deed();
+  record(stay.line() == 0 ? std::vector{stay} : std::vector{stay, deed});
+  must_begin_ = away_ = untold_ = false;
   confirmed_ = vouched_ && !moved_;
   began_ = true;
   ask_anew();
@@ -211,7 +227,7 @@ bool Stays::on_ask(const peers::Sender& from, wire::StayAsk ask) {
       from,
       wire::StayAnswer{ask.asker, ask.run, context.id, context.incarnation, to_tell(),
                        latest_stay(log.synced_stays(), ask.asker, ask.incarnation), log.end().first,
-                       log.last(), voters_of(context.membership), from.stray, true});
+                       log.last(), voters_of(context.membership), from.stray, true, away_});
   if (from.stray) return false;
   const ReplicaSet others = std::exchange(ask.pass_to, 0) & keepers();
   parts_.post.to_peers(others, std::move(ask));
@@ -268,10 +284,15 @@ void Stays::judge_move() {
   const peers::Context& context = parts_.context;
   const Instant lately = context.now - kAnswerLasts * context.settings.heartbeat;
   heard_ = 0;
+  bool told = !away_;
   for (const auto& [who, answer] : answers_) {
-    if (counts(answer) && (began_ || answered_[answer.id] >= lately)) heard_ |= only(answer.id);
+    if (!counts(answer) || (!began_ && answered_[answer.id] < lately)) continue;
+    heard_ |= only(answer.id);
+    told |= !answer.was_away && answer.voters[answer.id] == answer.incarnation;
   }
-  confirmed_ |= heard() == context.others();
+  const bool all = heard() == context.others();
+  untold_ = all && !told;
+  confirmed_ |= all && told;
 }
 
 // The best log among those that are counted says who votes. Any may be taken for the best, since to

@@ -17,6 +17,9 @@ namespace tessera::consensus {
 // other place has recorded it. No start outbids a later line, and nobody counts a word from an
 // earlier one. So any number of copies that were left behind can do nothing but rejoin.
 //
+// The originals of a move that was called off begin no line until a voter has answered that was not
+// away with them. Only such a one could tell them that their copies took over.
+//
 // Release 0.3.0 does outbid any line. So it gets no answer, and has no say, unless it shows the
 // deed of its place's latest line. Without answers it neither votes nor acknowledges.
 //
@@ -34,19 +37,21 @@ class Stays {
   void poll();
   // Something else has overturned its proof.
   void on_exposed();
-  void on_caught_up() { must_begin_ = vouched_ = moved_ = false; }
+  void on_caught_up();
 
   // The operator's word lasts until the replica has caught up, or has heard of a later stay.
   [[nodiscard]] bool vouched() const { return vouched_; }
-  // Whether that word may be for files that a successor had left behind, so that peers hold more.
-  // A peer that keeps no stays could not tell moved files of one.
+  // Whether a successor may have left these files behind, so that peers hold more. That lasts until
+  // they have caught up. Before the pledge, no peer need have known of a successor.
   [[nodiscard]] bool overrules() const {
-    return vouched_ && (succeeded_ || (moved_ && keepers() != parts_.context.others()));
+    return was_succeeded() || (moved_ && parts_.context.pledged < wire::kStaysFormat);
   }
   [[nodiscard]] bool moved() const { return moved_ && !left_behind(); }
   // Whether another copy of these files has taken their place. Only a new vouch undoes that.
   [[nodiscard]] bool left_behind() const { return !vouched_ && !trusted_ && own().is_hearsay(); }
-  // The same for the peer that gives this stay as its own.
+  // Whether its move was called off, and no peer could have told it that its copy took over.
+  [[nodiscard]] bool untold() const { return untold_ && !confirmed() && !left_behind(); }
+  // As left_behind, for the peer that gives this stay as its own.
   [[nodiscard]] bool is_left_behind(const wire::Stay& stay) const;
   // For a witness that runs 0.3.0, whose testimony leaves out its stay.
   [[nodiscard]] wire::Stay stay_of_older(const wire::PeerHeader& witness) const;
@@ -77,6 +82,8 @@ class Stays {
   [[nodiscard]] bool asks_first() const { return vouched_ || moved_; }
   [[nodiscard]] bool is_own(const wire::Stay& stay) const;
   [[nodiscard]] wire::Stay own() const;
+  // Whether other files have begun a line for its place since these last caught up.
+  [[nodiscard]] bool was_succeeded() const;
   [[nodiscard]] std::vector<wire::Stay> to_tell() const;
   [[nodiscard]] wire::StayAsk question(ReplicaSet pass_to) const;
   [[nodiscard]] bool lacks_deed(ReplicaId id, Incarnation incarnation,
@@ -96,8 +103,9 @@ class Stays {
   bool vouched_;
   bool moved_;
   bool must_begin_;
-  bool succeeded_ = false;  // At its start, its place was in a line that other files had begun.
-  bool began_ = false;      // In this run.
+  bool away_;            // It has returned from a move, and has yet to begin a line.
+  bool untold_ = false;  // All have answered, but each was away too or has a new disk.
+  bool began_ = false;   // In this run.
   bool confirmed_ = false;
   std::map<std::pair<ReplicaId, Incarnation>, wire::StayAnswer> answers_;  // That confirm its stay.
   ReplicaSet heard_ = 0;

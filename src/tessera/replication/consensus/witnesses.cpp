@@ -42,9 +42,9 @@ void Witnesses::hear(const wire::PeerHeader& from, wire::Testimony testimony, Re
   judge(own, members);
 }
 
-void Witnesses::dismiss(const std::function<bool(const wire::Stay&)>& left_behind, Reach own,
+void Witnesses::dismiss(const std::function<bool(const wire::Stay&)>& such, Reach own,
                         const Membership& members) {
-  const auto dismissed = [&](const auto& one) { return left_behind(one.second.latest.stay); };
+  const auto dismissed = [&](const auto& one) { return such(one.second.latest.stay); };
   if (std::erase_if(witnesses_, dismissed) > 0) judge(own, members);
 }
 

@@ -29,7 +29,7 @@ class Witnesses {
   void hear(const wire::PeerHeader& from, wire::Testimony testimony, Reach own,
             const Membership& members);
   // Forgets the witnesses that gave such a stay as their own.
-  void dismiss(const std::function<bool(const wire::Stay&)>& left_behind, Reach own,
+  void dismiss(const std::function<bool(const wire::Stay&)>& such, Reach own,
                const Membership& members);
   // Empty until it has heard a majority of the others that vote.
   [[nodiscard]] const std::optional<Verdict>& verdict() const { return verdict_; }

@@ -503,7 +503,8 @@ Report Replica::report() const {
           .in_doubt = context.in_doubt && !parts.silenced,
           .left_behind = parts.node.left_behind(),
           .hang = std::string(parts.status_sender.hangs().cause()),
-          .time_doubt_ms = parts.roster.time().value_or(peers::Reading{}).doubt_ms};
+          .time_doubt_ms = parts.roster.time().value_or(peers::Reading{}).doubt_ms,
+          .untold = parts.node.untold()};
 }
 
 }  // namespace tessera::replica

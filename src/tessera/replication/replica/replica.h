@@ -78,6 +78,7 @@ struct Report {
   bool left_behind = false;  // Another copy of its files has taken their place.
   std::string hang;          // What has stopped working in it, if anything has.
   UnixMs time_doubt_ms = 0;  // As in peers::Reading.
+  bool untold = false;       // Its move was called off, and no peer can tell what its copy did.
 
   // Its log starts past its state.
   [[nodiscard]] bool hollow() const { return first > applied + 1; }

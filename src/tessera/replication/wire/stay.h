@@ -15,6 +15,9 @@ constexpr uint8_t kStaysFormat = 4;
 struct Stay {
   // The bits of a number above these are its line. Only a move begins a new line.
   static constexpr int kLineShift = 44;
+  // The bit below them is set in a line that was begun before the pledge. Release 0.3.0 drops the
+  // deed of such a line.
+  static constexpr uint64_t kUnpledged = uint64_t{1} << (kLineShift - 1);
   // A list of so many fits the smallest datagram, and has room for three incarnations of a place.
   static constexpr size_t kMaxKept = 24;
 
@@ -36,11 +39,16 @@ struct Stay {
   [[nodiscard]] Stay deed() const {
     return {id, Incarnation{~static_cast<uint64_t>(incarnation)}, line() << kLineShift, kDeedRun};
   }
+  // Files that have overruled a successor keep this in the deed's place until they have caught up.
+  // It is the lesser of the two, so that the deed then replaces it.
+  [[nodiscard]] Stay claim() const { return {id, deed().incarnation, deed().number - 1, kDeedRun}; }
 };
 
 // Whether the files that keep these stays began the line of that one.
 inline bool has_deed(const std::vector<Stay>& stays, const Stay& stay) {
-  return stay.line() == 0 || std::ranges::find(stays, stay.deed()) != stays.end();
+  return stay.line() == 0 || std::ranges::any_of(stays, [&](const Stay& kept) {
+           return kept == stay.deed() || kept == stay.claim();
+         });
 }
 
 struct StayAsk {
@@ -67,6 +75,7 @@ struct StayAnswer {
   std::vector<Incarnation> voters;  // By place, as that log has them.
   bool stray = false;               // The answerer looks for the asker's place somewhere else.
   bool knows_lines = false;         // As in the question.
+  bool was_away = false;            // It was vacated, and knows of no line that began meanwhile.
 
   [[nodiscard]] Reach end() const { return {last_term, last}; }
 };
