@@ -8,6 +8,7 @@ An outside tester (a model) found it, with the script `last-5-waiting-originals`
 
 **Fix.** Such files store a *claim* in place of the deed, in the very write that begins their line, and exchange it for the deed once they have caught up. The rule holds while the deed is missing, so the flag is gone.
 The claim is in the log. So it also outlasts a reboot, a second vouch and a further move.
+We then saw that they knew a peer's log only from its status. A peer that stalled just after it had recorded their lines might have sent none to this run, so its answer now counts until a status comes.
 
 | Rejected | Why |
 |---|---|
@@ -16,4 +17,4 @@ The claim is in the log. So it also outlasts a reboot, a second vouch and a furt
 
 **Cost.** One more vote record when they have caught up. Release 0.3.0 keeps and shows a claim as it does a deed.
 
-**Test.** `Stays.AnOverrulingOutlastsRestartsAndRebootsUntilItHasCaughtUp`.
+**Test.** `Stays.AnOverrulingOutlastsRestartsAndRebootsUntilItHasCaughtUp` and `Stays.AVouchThatOverrulesASuccessorHeedsAVoterThatHasOnlyAnswered`.

@@ -21,4 +21,6 @@ If a witness that it needs is wiped between the two, it waits for that witness f
 **Cause.** A copy waits until every other place has recorded its line, and by [rule 3](../lines-of-stays.md) an old copy's answer does not count. The old copy rejoins only under a leader.
 The wait has a reason: the old copy's successor may still run somewhere, has not recorded the new lines, and could sell with their originals. To count the old copy would allow that. Only the operator knows that the successor is gone, and says so by emptying the old host, or with `vouch --vacated`.
 
+Seed 612 is the same in a group of three, where a rebooted replica needs the old host as a witness. The old host's own advice ends it, which the simulator's operator does not follow.
+
 **Tests.** `LeftBehind.CopiesDoWithoutAWitnessThatIsWipedHalfway` in the simulator. `LeftBehind.CopiesAreExpectedToWaitForAnOldHostThatWaitsForALeader` asserts the stop, and that the emptied host ends it with the sale kept.

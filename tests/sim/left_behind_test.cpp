@@ -211,7 +211,25 @@ TEST_P(LeftBehind, CopiesDoWithoutAWitnessThatIsWipedHalfway) {
   EXPECT_FALSE(seats_are_free());
 }
 
-// A known issue. It asserts the stop, and then that the manual's step ends it.
+// The next two are known issues. Each asserts the stop, and then that the manual's step ends it.
+TEST_P(LeftBehind, ACopyIsExpectedToTakeAStayThatAPowerCutUndidForAnothers) {
+  world->fabric().set_filter({});
+  for (const ReplicaId id : {d, e}) node(id).kill();
+  node(c).reboot();
+  node(c).paces().log.hung = true;
+  node(c).start();
+  wait(500ms);
+  move({c});
+  node(c).paces() = {};
+  node(c).start();
+  until("C staying behind", [&] { return report(c).left_behind; });
+  wait(100ms);
+  node(c).vouch(Proof::kMoved);
+  start_all();
+  await_all_ready();
+  EXPECT_EQ(node(c).incarnation(), Incarnation::kFounder);
+}
+
 TEST_P(LeftBehind, CopiesAreExpectedToWaitForAnOldHostThatWaitsForALeader) {
   world->fabric().set_filter({});
   move({c});

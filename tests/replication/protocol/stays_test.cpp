@@ -129,6 +129,20 @@ TEST_F(Stays, AVouchThatOverrulesASuccessorElectsNoWorseLogThanAPeers) {
   EXPECT_EQ(probation.awaited(), only(3));
 }
 
+TEST_F(Stays, AVouchThatOverrulesASuccessorHeedsAVoterThatHasOnlyAnswered) {
+  log.save_stays({{0, Incarnation::kFounder, uint64_t{1} << wire::Stay::kLineShift}});
+  consensus::Stays stays(parts, Proof::kVouched);
+  const consensus::Probation probation(parts, stays, Proof::kVouched);
+  wire::StayAnswer holder = answer_of(3);
+  holder.last_term = Term{1};
+  holder.last = Index{9};
+  for (const auto& answer : {holder, answer_of(1)})
+    EXPECT_FALSE(stays.on_answer(answer.id, answer));
+  EXPECT_FALSE(probation.allows({Term{1}, Index{8}}));
+  EXPECT_TRUE(probation.allows(holder.end()));
+  EXPECT_EQ(probation.awaited(), only(3));
+}
+
 TEST_F(Stays, MovedFilesMayOverruleASuccessorThatNoPeerRecordedBeforeThePledge) {
   for (const Proof proof : {Proof::kMoved, Proof::kMovedWithoutVouch}) {
     const consensus::Stays stays(parts, proof);

@@ -92,9 +92,11 @@ bool Probation::may_acknowledge() const {
 ReplicaSet Probation::holders_beyond(Reach end) const {
   ReplicaSet holders = 0;
   for (ReplicaId id = 0; stays_.overrules() && id < parts_.context.size(); ++id) {
-    const wire::Status& status = parts_.roster[id].status;
-    const bool votes = parts_.roster.votes(id) || contains(stays_.voting(), id);
-    if (votes && end < Reach(status.last_term, status.last)) holders |= only(id);
+    const peers::Peer& peer = parts_.roster[id];
+    std::optional<Reach> shown = stays_.voters_log(id);  // It may stall before its first status.
+    if (peer.arrived != Instant::min() && (shown || parts_.roster.votes(id)))
+      shown = Reach(peer.status.last_term, peer.status.last);
+    if (shown > end) holders |= only(id);
   }
   return holders & parts_.context.others();
 }

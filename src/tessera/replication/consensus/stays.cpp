@@ -247,7 +247,7 @@ bool Stays::on_answer(ReplicaId from, wire::StayAnswer answer) {
                            contains(context.others(), answer.id);
   if (to_this_run) {
     note_shunning(answer);
-    if (answer.voters[answer.id] == answer.incarnation) voting_ |= only(answer.id);
+    if (answer.voters[answer.id] == answer.incarnation) voters_logs_[answer.id] = answer.end();
   }
   const bool overturned = learn(answer.stays);
   if (to_this_run && !must_begin_ && !left_behind() && (!began_ || answer.synced == own())) {

@@ -68,8 +68,9 @@ class Stays {
   }
   // Whether its stay is on its own disk too. Its next start would otherwise take it for another's.
   [[nodiscard]] bool settled() const;
-  // The places that vote by their own logs, which may have newer members than this one.
-  [[nodiscard]] ReplicaSet voting() const { return voting_; }
+  // Where that place's log ended when it answered, if it votes by that log, which may have newer
+  // members than this one.
+  [[nodiscard]] std::optional<Reach> voters_log(ReplicaId id) const { return voters_logs_[id]; }
   // The places whose answers count so far.
   [[nodiscard]] ReplicaSet heard() const { return heard_ | excused(); }
 
@@ -110,7 +111,7 @@ class Stays {
   std::map<std::pair<ReplicaId, Incarnation>, wire::StayAnswer> answers_;  // That confirm its stay.
   ReplicaSet heard_ = 0;
   std::array<Instant, kMaxReplicas> answered_{};  // When each place's last answer came.
-  ReplicaSet voting_ = 0;
+  std::array<std::optional<Reach>, kMaxReplicas> voters_logs_;
   ReplicaSet shunning_ = 0;
   ReplicaSet older_copies_ = 0;  // Those that the operator has been told of.
   std::optional<Instant> asked_;
