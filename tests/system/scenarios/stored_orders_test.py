@@ -7,8 +7,8 @@ from pathlib import Path
 import scenario
 from machines import selling
 from readiness_test import await_checkpoints, damage_payload_in, payload
-from rig import PROGRAM
-from scenario import PATIENCE_S, promise
+from rig import PROGRAM, Cluster
+from scenario import PATIENCE_S, known_issue, promise
 
 ORDERS_EACH = 10  # Their lines overfill the smallest pipe.
 
@@ -42,6 +42,18 @@ def test_damage_that_the_first_check_has_missed_is_named():
     shown = (first + rest).decode().splitlines()
     # The events come in any order.
     promise(len(shown) >= ORDERS_EACH and set(shown) < set(whole), shown)
+
+
+@known_issue
+def test_the_orders_of_an_event_that_has_just_arrived_are_listed():
+    cluster = Cluster.up(2, 1, balance="off", log_bytes=16 << 20)
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 0, "--timeout", "60s")
+    cluster.sell("gala", 1, "--best", 1, "--timeout", "60s")
+    cluster("backup", "saved")  # So that group 1 has a checkpoint.
+    cluster("event", "move", "gala", "--to", 1, "--timeout", "60s")
+    cluster.stop()
+    listed = cluster("dump-log", cluster.data(1, 0), "--orders")
+    promise("buyer-1" in listed.stdout, listed)
 
 
 scenario.main()
