@@ -221,10 +221,20 @@ def test_a_file_with_other_runs_gets_the_same_refusal_at_each_retry():
     promise(new(*create) == refused, refused)
 
 
+def test_a_file_that_only_one_release_takes_for_a_repeat_keeps_its_first_answer():
+    new, old, create = a_file_with_another_aisle()
+    for key, first, status in (("by-old", old, 201), ("by-new", new, 409)):
+        answer = first(*create[:3], key)
+        assert answer[0] == status, answer
+        for web in (new, old, new):
+            promise(web(*create[:3], key) == answer, (key, answer, web(*create[:3], key)))
+    promise(new(*create[:3], "first")[0] >= 400, "the event's own key makes it pass")
+
+
 @known_issue
 def test_both_releases_answer_alike_for_a_file_that_only_one_takes_for_a_repeat():
     new, old, create = a_file_with_another_aisle()
-    promise(old(*create)[0] == new(*create)[0], "one calls it done, and the other not")
+    promise(old(*create)[0] == new(*create[:3], "third")[0], "one calls it done, and the other not")
 
 
 @known_issue

@@ -133,4 +133,32 @@ Callback with_older_reservations(Submitter& client, std::shared_ptr<PackedEvent>
       std::make_shared<OlderReservations>(client, std::move(event), std::move(done)));
 }
 
+OnCreated as_the_first_try(Submitter& client, const PackedEvent& event) {
+  if (!event.id || !event.reserve.origin.is_read_otherwise || event.older_readings.empty())
+    return
+        [](api::EventId /*event*/, Reply&& reply, const Callback& done) { done(std::move(reply)); };
+  const PackedEvent& previous = event.older_readings.front();
+  // It shares an identity only with a reservation of that reading that stated no file. With no
+  // group to choose from, it cannot take effect.
+  api::ReserveEvent probe = event.reserve;
+  probe.origin = {.source = previous.reserve.digest};
+  probe.group_count = 0;
+  return [&client, probe = Request{.command = probe, .id = event.id, .timeout = event.timeout},
+          packed = previous.create.packed_manifest](api::EventId created, Reply&& reply,
+                                                    const Callback& done) {
+    if (!reply.is(api::Status::kEventExists)) return done(std::move(reply));
+    reply.encoded = {};
+    client.submit(probe, [&client, created, packed, timeout = probe.timeout, refusal = reply,
+                          done](Reply&& probed) {
+      if (!probed.result) return done(std::move(probed));
+      std::optional<api::Manifest> manifest = api::unpack(packed, api::kMaxManifestBytes);
+      if (probed.outcome != Outcome::kDone || !manifest) return done(Reply(refusal));
+      manifest->currency.clear();
+      client.submit(
+          {.event = created, .command = api::CreateEvent{api::pack(*manifest)}, .timeout = timeout},
+          done);
+    });
+  };
+}
+
 }  // namespace tessera::client

@@ -11,4 +11,10 @@ namespace tessera::client {
 Callback with_older_reservations(Submitter& client, std::shared_ptr<PackedEvent> event,
                                  Callback done);
 
+// Takes the answer to the event's CreateEvent, with the entry that was reserved. A program of 0.3.0
+// cannot tell some files apart, and calls the import of one a repeat of the other's. If such a
+// program made this key's first try, `done` gets the answer that it got, and not `event_exists`.
+using OnCreated = std::function<void(api::EventId event, Reply&& reply, Callback done)>;
+OnCreated as_the_first_try(Submitter& client, const PackedEvent& event);
+
 }  // namespace tessera::client

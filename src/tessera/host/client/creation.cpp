@@ -43,21 +43,25 @@ void reserve(Submitter& client, const PackedEvent& event, std::optional<RequestI
 
 void create(Submitter& client, PackedEvent packed, Callback done) {
   const auto event = std::make_shared<PackedEvent>(std::move(packed));
-  auto on_reserved = [&client, event, done = std::move(done)](Reply&& reserved) {
+  auto on_reserved = [&client, event, on_created = as_the_first_try(client, *event),
+                      done = std::move(done)](Reply&& reserved) {
     reserved.encoded = {};
     const auto* entry = reserved.get<api::EventEntry>();
     if (entry == nullptr) return done(std::move(reserved));
+    const Callback finish = [reserved, done](Reply&& reply) mutable {
+      reply.encoded = {};
+      reply.id = reserved.id;
+      reserved.group = reply.group;
+      // Each try judges this anew, so only the reservation's stamp is the same for a retry.
+      if (reply.is(api::Status::kEventExists)) reply.stamp = reserved.stamp;
+      // The name is on record, as after an earlier try.
+      reply = Operation(Operation::Tries::kKeyed).after_write(std::move(reply));
+      done(std::move(reply.outcome == Outcome::kDone ? reserved : reply));
+    };
     client.submit(
         {.event = entry->event, .command = std::move(event->create), .timeout = event->timeout},
-        [reserved, done](Reply&& reply) mutable {
-          reply.encoded = {};
-          reply.id = reserved.id;
-          reserved.group = reply.group;
-          // Each try judges this anew, so only the reservation's stamp is the same for a retry.
-          if (reply.is(api::Status::kEventExists)) reply.stamp = reserved.stamp;
-          // The name is on record, as after an earlier try.
-          reply = Operation(Operation::Tries::kKeyed).after_write(std::move(reply));
-          done(std::move(reply.outcome == Outcome::kDone ? reserved : reply));
+        [created = entry->event, on_created, finish](Reply&& reply) {
+          on_created(created, std::move(reply), finish);
         });
   };
   const auto start = [&client, event, on_reserved] {
