@@ -135,6 +135,8 @@ def vouch_all(op, rng, olds, news, doubtful):
             copy(op, rng, old, new)
             op.lost.discard(new)
             refusal = op.vouch(new, vacated)
+        elif new in doubtful:  # What passed may be an earlier copy, which parts from the old mark.
+            old.copied_vacated = False
         refusal = op.insist(new, refusal, old, vacated)
         if twice and not refusal:
             refusal = op.vouch(new, vacated)
