@@ -3,6 +3,7 @@
 import shutil
 
 import scenario
+from machines import Machine, bring_up, sell, selling
 from rig import Cluster, ip_of, port_of
 from scenario import PATIENCE_S, eventually, promise, within
 
@@ -48,6 +49,31 @@ def test_a_minority_that_rejoins_at_its_first_address_is_told_to_replace():
     promise(within(PATIENCE_S, lambda: cluster("status", check=False).returncode == 0),
             "it never votes")
     assert first in cluster.file.read_text()
+
+
+def test_a_spare_that_a_move_has_freed_replaces_the_same_place_again():
+    cluster, (a, b, c) = selling(3)
+
+    def replace_by(name):
+        spare = Machine(cluster, c.place, site=2, name=name)
+        cluster("replace", "-g", 0, "-r", c.place, spare.address)
+        spare.get_file()
+        return spare
+
+    first = replace_by("spare")
+    c.stop()
+    bring_up(first)
+    first.stop()
+    first("vacate")
+    moved = first.copy(site=3)
+    for machine in a, b:
+        machine.get_file()
+    bring_up(moved)
+    sell(cluster)
+    second = replace_by("spare-again")
+    promise(within(PATIENCE_S, lambda: not moved.is_ready()), "the replaced machine keeps its vote")
+    moved.stop()
+    bring_up(second)  # Its peers still have the earlier file.
 
 
 scenario.main()
