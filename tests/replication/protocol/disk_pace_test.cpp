@@ -17,6 +17,11 @@ class DiskPaces : public BenchTop {
     for (ReplicaId id = 1; id < 5; ++id) hear(id, followers);
     pace.poll(disk, checkpoint_for);
   }
+  // One long write may be a hiccup, so it takes two to show the disk's rate.
+  void write_twice(uint64_t bytes, Duration time, Duration checkpoint_for = {}) {
+    write(bytes, time, checkpoint_for);
+    write(bytes, time, checkpoint_for);
+  }
   uint64_t room() { return pace.room(disk); }
 
   LogUsage disk;
@@ -53,18 +58,26 @@ TEST_F(DiskPaces, WritesThatOnlyAnswerLateLetTheBacklogGrow) {
   write(256 * kKiB, 200ms);
   EXPECT_EQ(room(), 4 * kMiB);
   // By now the rate shows.
-  write(2 * kMiB, 480ms);
+  for (int round = 0; round < 6; ++round) write(2 * kMiB, 480ms);
   EXPECT_EQ(room(), 2 * kMiB);
 }
 
 TEST_F(DiskPaces, ItsOwnCheckpointMakesNoDiskPassForALateOne) {
-  write(kMiB, 100ms);
+  write_twice(kMiB, 100ms);
   disk.write_latency = 250ms;
-  write(kMiB, 400ms, 500ms);
+  for (int round = 0; round < 3; ++round) write(kMiB, 400ms, 500ms);
   EXPECT_EQ(room(), DiskPace::kLeastBacklogBytes);
   write(kMiB, 250ms);
-  write(kMiB, 250ms, 300ms);
+  for (int round = 0; round < 3; ++round) write(kMiB, 250ms, 300ms);
   EXPECT_EQ(room(), 4 * kMiB);
+}
+
+TEST_F(DiskPaces, AWriteThatAThrottleLetsThroughAddsOnlyItsOwnSize) {
+  write_twice(kMiB, 100ms);
+  write(kMiB, 1ms);
+  EXPECT_EQ(room(), 2 * kMiB);
+  write_twice(kMiB, 100ms);
+  EXPECT_EQ(room(), kMiB);
 }
 
 // It asserts the miss. See journal/bugs/late-writes-pass-for-a-full-disk.md.
@@ -82,21 +95,29 @@ TEST_F(DiskPaces, AThrottleThatChargesTheNextWriteIsExpectedToPassForAQuickDisk)
   }
 }
 
-// It asserts the miss. See journal/bugs/late-writes-pass-for-a-full-disk.md.
-TEST_F(DiskPaces, WritesThatAreLateAtRandomAreExpectedToPassForAFullDisk) {
+TEST_F(DiskPaces, WritesThatAreLateAtRandomAreNoFullDisk) {
   // The small write was lucky. The others take 100 ms on average, whatever their size.
   disk.write_latency = 20ms;
   write(4 * kMiB, 20ms);
   for (const Duration time : {30ms, 50ms, 200ms, 200ms}) write(std::min(room(), 4 * kMiB), time);
-  // The disk would write four times as much in the same time.
-  EXPECT_EQ(room(), kMiB);
+  EXPECT_EQ(room(), 20 * kMiB);
 }
 
-TEST_F(DiskPaces, AHiccupIsForgottenWithTheNextWrite) {
-  write(4 * kKiB, 1s);
-  EXPECT_EQ(room(), DiskPace::kLeastBacklogBytes);
+TEST_F(DiskPaces, AHiccupIsNoFullDisk) {
   write(512 * kKiB, 1ms);
-  EXPECT_EQ(room(), 50 * kMiB);
+  for (int round = 0; round < 3; ++round) {
+    write(4 * kKiB, 1s);
+    EXPECT_EQ(room(), 50 * kMiB);
+    write(512 * kKiB, 1ms);
+  }
+}
+
+TEST_F(DiskPaces, TheBacklogDoublesWithEachWriteOnceTheDiskIsQuickAgain) {
+  write(512 * kKiB, 1ms);
+  write_twice(4 * kKiB, 1s);
+  EXPECT_EQ(room(), DiskPace::kLeastBacklogBytes);
+  for (int round = 0; round < 6; ++round) write(room(), 10ms);
+  EXPECT_EQ(room(), 32 * kMiB);
 }
 
 TEST_F(DiskPaces, AShortWriteMakesNoDiskLookSlow) {
@@ -107,12 +128,24 @@ TEST_F(DiskPaces, AShortWriteMakesNoDiskLookSlow) {
 
 TEST_F(DiskPaces, ALogThatIsFillingUpRestsOnlyForALongCheckpoint) {
   disk.used_bytes = context.settings.log_bytes / 8 * 7;
+  disk.unwritten_bytes = kMiB;
+  write(kMiB, 100ms, 400ms);
+  disk.unwritten_bytes = 0;
   write(kMiB, 100ms, 500ms);
   EXPECT_GT(room(), 0);
   write(kMiB, 100ms, 2s);
   EXPECT_EQ(room(), 0);
   pass(DiskPace::kLongestRest, 2s);
   EXPECT_GT(room(), 0);
+}
+
+TEST_F(DiskPaces, ALogWhoseDiskTakesAllOfItNeverRests) {
+  disk.used_bytes = context.settings.log_bytes / 8 * 7;
+  disk.unwritten_bytes = kMiB / 2;
+  for (Duration checkpoint_for = 100ms; checkpoint_for < 3s; checkpoint_for += 100ms) {
+    write(kMiB, 100ms, checkpoint_for);
+    ASSERT_EQ(room(), kMiB / 2);
+  }
 }
 
 TEST_F(DiskPaces, ALeaderKeepsToItsDiskUnlessTheOthersHaveProvedQuicker) {

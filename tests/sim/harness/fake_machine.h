@@ -16,6 +16,8 @@ struct Paces {
   // On top of `log`, for each sync of the log or the mark. All values between are equally likely.
   Duration least_sync{};
   Duration most_sync{};
+  // Unless this is zero, the log writes at this rate, and times its writes as the server's does.
+  uint64_t log_bytes_per_s = 0;
   Pace state{100us, 5ms};  // Checkpoints, snapshot files and late answers.
 };
 

@@ -25,7 +25,17 @@ WriteId WatchedLog::append(RecordKind kind, Index index, std::span<const ByteVie
                    static_cast<int>(kind), number(index),
                    static_cast<uint64_t>(unsynced_.back().second.term), record.size());
   dirty_ = true;
+  if (paces_.log_bytes_per_s > 0) appended_bytes_ += record.size();
   return write;
+}
+
+LogUsage WatchedLog::usage() const {
+  LogUsage usage = log_.usage();
+  usage.unwritten_bytes = appended_bytes_ - written_bytes_;
+  usage.written_bytes = written_bytes_;
+  usage.writing_time = writing_time_;
+  usage.last_sync_time = sync_time_;
+  return usage;
 }
 
 void WatchedLog::trim(Index through) {
@@ -40,10 +50,16 @@ void WatchedLog::flush() {
     dirty_ = false;
     log_.write();
     if (log_.mark_is_due() && marker_.idle()) on_lane(marker_, [this] { mark(); });
-    writer_.stall(draw_sync_delay());
+    sync_time_ = draw_sync_delay();
+    writer_.stall(sync_time_);
+    writing_bytes_ = appended_bytes_ - written_bytes_;
+    if (const uint64_t rate = paces_.log_bytes_per_s)
+      writer_.stall(Duration(1s) * writing_bytes_ / rate);
   });
-  on_lane(writer_, [this] {
+  on_lane(writer_, [this, began = scheduler_.now()] {
     log_.sync();
+    written_bytes_ += writing_bytes_;
+    if (writing_bytes_ > 0) writing_time_ += scheduler_.now() - began - sync_time_;
     if (marker_.idle()) on_lane(marker_, [this] { mark(); });
     flush();
   });

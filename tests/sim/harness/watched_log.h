@@ -23,7 +23,7 @@ class WatchedLog final : public Log {
     dirty_ = true;
     return log_.wipe();
   }
-  [[nodiscard]] LogUsage usage() const override { return log_.usage(); }
+  [[nodiscard]] LogUsage usage() const override;
 
   // Call after each poll.
   void flush();
@@ -44,6 +44,12 @@ class WatchedLog final : public Log {
   Lane marker_;
   std::deque<std::pair<WriteId, Oracle::Receipt>> unsynced_;
   bool dirty_ = false;
+  // While writes are timed.
+  uint64_t appended_bytes_ = 0;
+  uint64_t writing_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+  Duration writing_time_{};
+  Duration sync_time_{};
 };
 
 }  // namespace tessera::sim

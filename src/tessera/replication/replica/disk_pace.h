@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "tessera/replication/peers/roster.h"
 #include "tessera/replication/ports/log.h"
 
@@ -26,17 +28,29 @@ class DiskPace {
   [[nodiscard]] uint64_t room(const LogUsage& usage) const;
 
  private:
+  // Long writes in a row.
+  struct Spell {
+    int writes = 0;
+    Duration time{};
+    uint64_t backlog_bytes = 0;  // What the quickest of them would allow.
+  };
+
+  void learn(uint64_t bytes, Duration wrote_for, Duration latency, Duration sync_time);
   void rest(Duration wrote_for, uint64_t used_bytes);
+  [[nodiscard]] uint64_t room_in_backlog(const LogUsage& usage) const;
   [[nodiscard]] bool others_are_quick();
 
   peers::Context& context_;
   const peers::Roster& roster_;
   LogUsage seen_;
-  uint64_t backlog_bytes_ = UINT64_MAX;
+  std::optional<uint64_t> backlog_bytes_;  // Unknown until a write has been timed.
+  Spell spell_;
+  bool has_been_full_ = false;
   Duration latency_alone_{};  // Of a write, when there last was no checkpoint.
   bool in_force_ = true;
   Instant rests_until_ = Instant::min();
   Instant wrote_at_ = Instant::min();
+  Instant filled_at_ = Instant::min();  // When the backlog was last full.
   Instant held_back_at_ = Instant::min();
   Instant compared_at_ = context_.now;
   std::array<Instant, kMaxReplicas> slow_until_{};
