@@ -28,7 +28,7 @@ class LightLoad : public Failover {
   }
   size_t shed() { return ended_as(channel::Ending::kShed); }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, LightLoad, script_seeds(2, {5, 21}));
+INSTANTIATE_TEST_SUITE_P(Seeds, LightLoad, script_seeds(2, {5, 7, 21}));
 
 TEST_P(LightLoad, IsNotShedInAFailoverOnABusyMachine) {
   start_with(3, 1200);

@@ -37,9 +37,9 @@ void Sharing::review_rooms(ReplicaSet able) {
     const Duration queue(roster_[id].status.intake_wait_us * (id == context_.id ? 2 : 1));
     adjust(room_[id], std::exchange(longest_lag_[id], {}) + queue);
     if (id == context_.id) {
-      const double before = room_to_lead_;
       adjust(room_to_lead_, queue);
-      if (room_to_lead_ < before || room_to_lead_ == kLeastRoom) leader_queued_ = context_.now;
+      // Less is the network's jitter, which the heir would meet too.
+      if (queue / 2 > kTolerated) leader_queued_ = context_.now;
     }
     if (!contains(able, id)) room_[id] = kLeastRoom;
   }

@@ -34,7 +34,7 @@ class Sharing {
   [[nodiscard]] double room(ReplicaId id) const { return room_[id]; }
   // The leader's, if only its network counted. A slow disk delays no ordering.
   [[nodiscard]] double room_to_lead() const { return room_to_lead_; }
-  // When that last shrank.
+  // When it last had a queue that a follower would pay for too.
   [[nodiscard]] Instant leader_queued() const { return leader_queued_; }
 
  private:
