@@ -51,7 +51,7 @@ TEST_P(TimedDisks, LongCheckpointsDelayNoCall) {
   wait(500ms);
   const Instant began = world->now();
   until(
-      "a log that is filling up", [&] { return node(a).log_bytes() > 48 * kMiB; }, 5s);
+      "a log that is filling up", [&] { return node(0).log_bytes() > 48 * kMiB; }, 5s);
   until("the checkpoints", [&] { return total(&Counters::checkpoints) >= 5; });
   wait(300ms);
   EXPECT_LT(percentile(waits_since(began), 99), 30ms);
