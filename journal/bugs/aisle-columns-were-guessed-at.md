@@ -16,6 +16,9 @@ If one could, the pair is parted only for a short list of headings, where the ai
 | Parting wherever a mark may mean an aisle | `Distance to aisle` would leave single seats, and an event's runs never change |
 | Reading `Aisle left` | No file says whether that is the audience's left, or which way the row is numbered |
 
+**Holes in that fix.** Another tester (a model) found two, with the scripts `venues-1-a-cell-aisle-is-ignored-beside-a-quantity-of-1` and `venues-2-an-aisles-place-is-taken-for-its-name-or-for-a-no`.
+A cell `Aisle` was looked for only on lines without a count, and now is on all. And any cell passed for an aisle's name unless it spelt an inner seat, as `C/D` and `03/04` do not. Now only one label, or plain words, are a name. Punctuation other than a dash is a mark.
+
 **Cost.** A file that names another aisle for each part of a row is refused, unless its labels or another column part the row there too.
 What no column shows stays unseen: a block of one seat at the end of a row can have the same marks as the end of the block beside it.
 

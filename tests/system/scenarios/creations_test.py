@@ -7,7 +7,7 @@ from pathlib import Path
 import scenario
 from groups_test import copy_folder
 from rig import Cluster, Web, addresses, drop, ip_of
-from scenario import eventually, promise
+from scenario import eventually, known_issue, promise
 
 IMPORT = "/v1/imports?name="
 
@@ -155,8 +155,8 @@ def test_the_rename_with_the_later_position_wins():
     promise(cluster.json("event", "show", "first")["event"] == event, "its name finds nothing")
 
 
-def test_the_expected_demand_with_the_later_position_wins():
-    cluster = Cluster.up(groups=2, replicas=1, balance="off")
+def expect_the_later_demand_to_win(*flags):
+    cluster = Cluster.up(groups=2, replicas=1, balance="off", flags=flags)
     web = cluster.gateway("--call-timeout-ms", 1000)
     event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
 
@@ -181,6 +181,15 @@ def test_the_expected_demand_with_the_later_position_wins():
     eventually(lambda: "position" in amend(7), "the third amendment")
     listed = cluster.json("event", "list")["events"]
     promise([(one["name"], one["expected_demand"]) for one in listed] == [("play", 7)], listed)
+
+
+def test_the_expected_demand_with_the_later_position_wins():
+    expect_the_later_demand_to_win()
+
+
+@known_issue
+def test_so_it_does_before_the_switch():
+    expect_the_later_demand_to_win("--log-format", 4)
 
 
 def test_a_retried_creation_names_the_group_that_has_the_event():

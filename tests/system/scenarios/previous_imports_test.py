@@ -206,6 +206,16 @@ def test_its_event_takes_its_own_file_with_new_lines():
     promise(rest["seats_already_there"] == 21, rest)
 
 
+@known_issue
+def test_its_refusal_stands_though_the_file_is_now_refused_too():
+    cluster, new, old = before_the_switch()
+    cluster("event", "create", "gala", "--grid", "1x1x5")
+    summed = HEADER + row("A", (1, 2, 3)) + "Stalls,,,3,10\nBox,A,1,,10\n"
+    refused = old("POST", "/v1/imports?name=gala", summed, "first")
+    assert refused[1]["code"] == "name_taken", refused
+    promise(new("POST", "/v1/imports?name=gala", summed, "first") == refused, "another answer")
+
+
 def a_file_with_another_aisle():
     cluster, new, old = before_the_switch()
     cluster("upgrade", "finish")

@@ -103,6 +103,32 @@ TEST(Wordings, AStatedAislePartsSeats) {
   EXPECT_SAYS(run_with("Aisle after seat\nS,A,1,4,1"), "does not agree");
 }
 
+TEST(Wordings, ACellThatSaysAisleCountsInAnyColumn) {
+  for (const char* heading : {"Seat type", "Category"}) {
+    const std::string runs = runs_of(singles(heading, {"Wall", "Aisle", "Aisle", "Wall"}));
+    EXPECT_EQ(runs.find("2 3"), std::string::npos) << heading << ": " << runs;
+    EXPECT_EQ(runs_of(singles(heading, {"Aisle", "Aisle", "Aisle"})), "1 2 3") << heading;
+  }
+  EXPECT_SAYS(singles("Side", {"Wall", "Aisle", "Aisle", "Wall"}), "does not plainly say");
+  EXPECT_EQ(runs_of(singles("Quantity,Note", {"1,", "1,Aisle", "1,Aisle", "1,"})), "1 2|3 4");
+  EXPECT_EQ(runs_of(singles("Tier", {"Aisle", "Aisle", "Wall"})), "1 2|3");
+}
+
+TEST(Wordings, TwoLabelsAreNoAislesName) {
+  for (const std::string cell : {"C/D", "A3/A4", "03/04", "3–4", "C–D", "03-Apr", "3.5", "A3A4"}) {
+    EXPECT_SAYS(run_with("Aisle\nS,A,1,6," + cell), "does not agree");
+    EXPECT_SAYS(singles("Aisle", {cell, cell, cell}), "does not plainly say");
+  }
+  for (const std::string cell : {"A1", "North East", "Süd", "#3"})
+    EXPECT_EQ(problems(run_with("Aisle\nS,A,1,6," + cell)), "");
+}
+
+TEST(Wordings, PunctuationMayBeAMark) {
+  EXPECT_SAYS(singles("Aisle after", {"", "|", "", ""}), "does not plainly say");
+  EXPECT_EQ(runs_of(singles("Aisle", {"", ">", "<", ""})), "1 2|3 4");
+  EXPECT_EQ(runs_of(singles("Aisle", {"Y", "-", "", "n/a", "—", "Y"})), "1 2 3 4 5 6");
+}
+
 TEST(Wordings, AnAislesNumberOrWidthIsNoSeat) {
   for (const char* column :
        {"Entry aisle\nS,A,1,6,3", "Nearest aisle\nS,A,1,6,3", "Gangway no\nS,A,1,6,3",
@@ -186,6 +212,10 @@ TEST(Wordings, AnEventTakesItsOwnFileThoughAColumnIsNowRefused) {
   const std::string near = singles("Near aisle", {"Y", "Y", "N", "Y"});
   EXPECT_EQ(after(seats, near + "\nS,B,1,Y\nS,B,2,N"), "");
   EXPECT_EQ(after(seats, near + "\nS,B,1,Y\nS,B,2,Y\nS,B,3,N").substr(0, 7), "line 7:");
+  const std::string shares = "Section,Row,Seat,Capacity,Channel,Tickets\nFloor,,,150,,120\n";
+  const std::string whole = "Section,Capacity\nFloor,200";
+  EXPECT_EQ(after(whole, shares + "Floor,,,50,fans,some\nS,A,1,,,"), "");
+  EXPECT_EQ(std::ranges::count(after(whole, shares + "Floor,,,60,fans,some"), '\n'), 2);
   // A doubt about a heading is one about each new place too.
   const std::string pool = "Section,Capacity\nFloor,50";
   EXPECT_EQ(after(pool, "Section,Capacity (rough)\nFloor,50"), "");

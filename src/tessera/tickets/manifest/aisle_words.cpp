@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/remarks.h"
 #include "tessera/tickets/manifest/text.h"
 
@@ -54,10 +55,16 @@ bool is_hand(const std::string& word) {
 
 bool is_cross(std::string_view cell) { return among("✗ ✘ ❌", cell); }
 
+// Other punctuation, such as "|", may be a mark.
+bool is_blank(std::string_view cell) {
+  return is_nothing(cell) && (cell.find_first_not_of("-_. ") == std::string_view::npos ||
+                              !std::ranges::all_of(cell, absl::ascii_ispunct));
+}
+
 bool is_plain_no(std::string_view cell) {
   const bool is_zero = cell.find_first_of("123456789") == std::string_view::npos &&
                        has_digit(cell) && std::ranges::none_of(cell, absl::ascii_isalpha);
-  return !is_tick(cell) && (is_nothing(cell) || is_zero || says_no(cell) ||
+  return !is_tick(cell) && (is_blank(cell) || is_zero || says_no(cell) ||
                             among("☐ falsch faux falso não", folded(cell)));
 }
 
@@ -65,6 +72,18 @@ std::vector<std::string> words_in(std::string_view cell) {
   std::vector<std::string> words = words_of(cell);
   std::erase_if(words, is_aisle);
   return words;
+}
+
+// As "3", "A1" or "North East". Two labels, as in "C/D" or "3–4", may be the seats beside it.
+bool is_one_name(const std::vector<std::string>& words) {
+  if (words.size() != 1) {
+    return std::ranges::all_of(words, [](const std::string& word) {
+      return word.size() > 2 && std::ranges::all_of(word, absl::ascii_isalpha);
+    });
+  }
+  const std::string word = as_counted(words[0]);
+  const std::optional<Counter> number = number_in(word);
+  return !range_in(word) && (!number || !has_digit(number->prefix));
 }
 
 }  // namespace
@@ -96,9 +115,9 @@ void keep_marks(std::span<std::string_view> cells) {
   };
   if (has(is_plain_no)) {
     // Among names and empty cells, "N" may be the aisle to the north.
-    const bool may_be_names = has(is_nothing) && has(is_word);
+    const bool may_be_names = has(is_blank) && has(is_word);
     return clear([&](std::string_view cell) {
-      return is_plain_no(cell) && (!may_be_names || cell.size() != 1 || is_nothing(cell));
+      return is_plain_no(cell) && (!may_be_names || cell.size() != 1 || is_blank(cell));
     });
   }
   clear(is_cross);
@@ -112,7 +131,7 @@ void keep_marks(std::span<std::string_view> cells) {
   });
 }
 
-bool describes_an_aisle(AisleHeading heading, std::string_view cell, const IsSeat& is_inner) {
+bool describes_an_aisle(AisleHeading heading, std::string_view cell) {
   const std::vector<std::string> words = words_in(cell);
   if (cell.size() > api::kMaxLabelBytes ||
       has_any(words, "centre center central middle mid after before between split inside"))
@@ -120,11 +139,11 @@ bool describes_an_aisle(AisleHeading heading, std::string_view cell, const IsSea
   if (heading.names) {
     // "T" and "1" are likelier to be names.
     if (is_tick(cell) && !among("t 1", folded(cell))) return false;
-    return words.size() == 1 || std::ranges::none_of(words, is_inner);
+    return is_one_name(words);
   }
   if (heading.describes) return true;
   // As "Aisle left" = "3".
-  if (heading.kind == AisleKind::kHand && words.size() == 1) return !is_tick(cell);
+  if (heading.kind == AisleKind::kHand && is_one_name(words)) return !is_tick(cell);
   // As "Aisle side" = "Left" for a whole row.
   return !is_tick(cell) && !words.empty() && heading.kind != AisleKind::kPlaced &&
          std::ranges::all_of(words, is_hand);
@@ -141,12 +160,7 @@ bool leaves_whole(const Line::Rival& rival, std::span<const std::string> seats) 
   }
   const bool is_of_ends = kind == AisleKind::kBeside || kind == AisleKind::kHand;
   if (is_of_ends && is_flag) return !rival.aisle.says_has;
-  const IsSeat is_inner = [&](const std::string& word) {
-    return has_digit(word) &&
-           std::any_of(seats.begin() + 1, seats.end() - 1,
-                       [&](const std::string& seat) { return absl::EqualsIgnoreCase(seat, word); });
-  };
-  if (describes_an_aisle(rival.aisle, rival.cell, is_inner)) return true;
+  if (describes_an_aisle(rival.aisle, rival.cell)) return true;
   return is_of_ends && std::ranges::all_of(words_in(rival.cell), [&](const std::string& word) {
            return is_hand(word) || word == folded(seats.front()) || word == folded(seats.back());
          });

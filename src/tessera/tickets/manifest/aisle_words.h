@@ -2,8 +2,6 @@
 // so that any other wording is refused.
 #pragma once
 
-#include <functional>
-
 #include "tessera/tickets/manifest/table.h"
 
 namespace tessera::manifest {
@@ -17,10 +15,9 @@ bool is_tick(std::string_view cell);
 // Empties those of a row's cells that say no. Some words do only beside certain others.
 void keep_marks(std::span<std::string_view> cells);
 
-using IsSeat = std::function<bool(const std::string& word)>;
 // Whether a cell about several seats only names or describes an aisle, as "Entry aisle" = "3" does,
 // and puts none between them.
-bool describes_an_aisle(AisleHeading heading, std::string_view cell, const IsSeat& is_inner);
+bool describes_an_aisle(AisleHeading heading, std::string_view cell);
 
 // Whether the cell puts no aisle inside its line's run.
 bool leaves_whole(const Line::Rival& rival, std::span<const std::string> seats);

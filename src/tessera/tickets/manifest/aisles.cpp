@@ -48,7 +48,7 @@ class Aisles::Review {
     for (const Marks& marks : columns_) {
       const Verdict own = judge(marks, second - 1, second);
       if (own == Verdict::kApart) return {own, {}};
-      if (own == Verdict::kInDoubt) verdict = {own, marks.heading};
+      if (own == Verdict::kInDoubt && !marks.meaning.is_read) verdict = {own, marks.heading};
     }
     return verdict;
   }
@@ -151,9 +151,8 @@ class Aisles::Review {
   [[nodiscard]] bool points_away(const Marks& marks, size_t seat, size_t neighbour) const {
     if (!marks.has(seat)) return true;
     const std::string_view cell = marks.cells[seat];
-    const IsSeat is_number = [](const std::string& word) { return has_digit(word); };
     const bool is_shared = marks.cells[neighbour] == cell;
-    const auto describes = [&] { return describes_an_aisle(marks.meaning, cell, is_number); };
+    const auto describes = [&] { return describes_an_aisle(marks.meaning, cell); };
     if (const std::optional<size_t> other = beyond_in_block(seat, neighbour)) {
       if (marks.meaning.kind == AisleKind::kBeside && marks.has(*other) && !marks.has(neighbour))
         return true;

@@ -41,12 +41,12 @@ enum class AisleKind : uint8_t {
   kOther,
 };
 
-// As it is by default, it stands for any heading above a cell that says "Aisle".
 struct AisleHeading {
   AisleKind kind = AisleKind::kBeside;
   bool names = false;      // "Aisle", "Entry aisle"
   bool describes = false;  // "Aisle width"
   bool says_has = false;   // A run that "has an aisle" may have it anywhere.
+  bool is_read = false;    // As the tier's is. It cannot be deleted, so it is never in doubt.
 };
 
 // A column that is not read, though it could say what another does.

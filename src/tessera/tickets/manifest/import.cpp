@@ -158,7 +158,8 @@ class Draft {
 
   void finish() {
     totals_.finish(options_.event, import_);
-    rivals_.finish();
+    if (options_.event != nullptr) find_settled_pools(*options_.event);
+    rivals_.finish(settled_pools_);
     api::Manifest& manifest = import_.manifest;
     manifest.terms = options_.terms;
     manifest.decimals = decimals_of(options_);
@@ -192,12 +193,8 @@ class Draft {
 
   // After `finish`. Whether the file is for an event that has all of its places.
   [[nodiscard]] bool adds_nothing() const {
-    const api::Manifest* event = options_.event;
-    return event != nullptr && !has_new_seats_ &&
-           std::ranges::all_of(import_.manifest.pools, [&](const api::Pool& pool) {
-             const auto present = std::ranges::find(event->pools, pool.name, &api::Pool::name);
-             return present != event->pools.end() && present->capacity == pool.capacity;
-           });
+    return options_.event != nullptr && !has_new_seats_ &&
+           settled_pools_.size() == import_.manifest.pools.size();
   }
 
   // After `finish`.
@@ -236,6 +233,14 @@ class Draft {
       }
     }
     return all;
+  }
+
+  void find_settled_pools(const api::Manifest& event) {
+    for (const auto& [name, line, pool] : pools_.items()) {
+      const auto present = std::ranges::find(event.pools, pool.name, &api::Pool::name);
+      if (present != event.pools.end() && present->capacity == pool.capacity)
+        settled_pools_.insert(pool.name);
+    }
   }
 
   void review_sections() {
@@ -289,7 +294,7 @@ class Draft {
     return runs != present_.end() && std::ranges::any_of(runs->second, has_price, &api::Row::tier);
   }
 
-  // `is_settled` says that the event has the line's places. They stay as they are, whatever doubts
+  // `is_settled` says that the event has the line's seats. They stay as they are, whatever doubts
   // there may be about the line.
   void review(const Line& line, const Places& places, bool is_settled) {
     using enum Rivals::Settled;
@@ -408,13 +413,7 @@ class Draft {
     pool.value = {pool.name, tier, pool.value.capacity + capacity};
     if (channel) channels_.items()[*channel].value[number] = capacity;
     if (!line[Column::kTier].empty()) pools_with_tiers_.insert(pool.name);
-    const bool is_settled =
-        options_.event != nullptr &&
-        std::ranges::any_of(options_.event->pools, [&](const api::Pool& present) {
-          return present.name == pool.value.name && present.capacity == capacity &&
-                 pool.value.capacity == capacity;
-        });
-    review(line, {{}, capacity, price, tier, channel_in(line)}, is_settled);
+    review(line, {{}, capacity, price, tier, channel_in(line)}, /*is_settled=*/false);
   }
 
   void add_seats(const Line& line) {
@@ -478,6 +477,7 @@ class Draft {
   std::map<std::pair<size_t, std::optional<size_t>>, size_t> pool_lines_;  // By pool and channel.
   size_t seats_ = 0;
   bool has_new_seats_ = false;
+  std::set<std::string> settled_pools_;  // The event has them, with the file's size.
   absl::flat_hash_set<std::string> pools_with_tiers_;
   absl::flat_hash_set<std::string_view> present_sections_;
   // The event's runs, by section and row.

@@ -121,6 +121,7 @@ void Rivals::check(const Line& line, const Places& places, Settled settled) {
   with_standing_[row.first] += places.count();
   total_ += places.count();
   if (settled == Settled::kAll) return;
+  const bool is_pool = places.seats.empty();
   for (const Line::Rival& rival : line.rivals) {
     if (settled == Settled::kPrice && is_price(rival.column)) continue;
     if (is_nothing(rival.cell) || agrees(rival, line, places)) continue;
@@ -131,10 +132,14 @@ void Rivals::check(const Line& line, const Places& places, Settled settled) {
     const std::optional<uint64_t> number = parse_digits(rival.cell);
     if (!number || names_exceptions(rival.heading) ||
         (rival.column != kCount && rival.column != kSeatRange)) {
-      doubt(import_, line.number, std::move(message));
+      if (!is_pool || options_.event == nullptr) {
+        doubt(import_, line.number, std::move(message));
+      } else if (of_pools_.empty() || of_pools_.back().line != line.number) {
+        of_pools_.push_back({line.number, row, 0, std::move(message)});
+      }
     } else if (claims_.empty() || claims_.back().row != row || claims_.back().places != number) {
       if (claims_.size() == api::kMaxSeats) throw BadLine(message);
-      claims_.push_back({line.number, row, *number, std::move(message)});
+      claims_.push_back({line.number, row, *number, std::move(message), is_pool});
     }
   }
 }
@@ -150,8 +155,13 @@ void Rivals::watch_for_counter(const Line& line) {
     counted_.line_of_second_row = line.number;
 }
 
-void Rivals::finish() {
-  for (auto& [line, row, places, message] : claims_) {
+void Rivals::finish(const std::set<std::string>& settled_pools) {
+  for (Claim& claim : of_pools_) {
+    if (!settled_pools.contains(claim.row.first))
+      doubt(import_, claim.line, std::move(claim.message));
+  }
+  for (auto& [line, row, places, message, is_pool] : claims_) {
+    if (is_pool && settled_pools.contains(row.first)) continue;
     if (places != places_[row] && places != places_[{row.first, ""}] &&
         places != with_standing_[row.first] && places != total_)
       doubt(import_, line, std::move(message));

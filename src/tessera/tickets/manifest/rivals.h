@@ -17,7 +17,9 @@ class Rivals {
   // pool, or all of its places.
   enum class Settled : uint8_t { kNothing, kPrice, kAll };
   void check(const Line& line, const Places& places, Settled settled);
-  void finish();
+  // `settled_pools` names those that the event has with the file's size, which takes all their
+  // lines.
+  void finish(const std::set<std::string>& settled_pools);
 
  private:
   using RowName = std::pair<std::string, std::string>;  // With its section's.
@@ -27,6 +29,7 @@ class Rivals {
     RowName row;
     uint64_t places = 0;
     std::string message;
+    bool is_pool = false;
   };
 
   [[nodiscard]] bool price_agrees(const Line::Rival& rival, const Places& places) const;
@@ -36,6 +39,7 @@ class Rivals {
   const ImportOptions& options_;
   Import& import_;
   std::vector<Claim> claims_;
+  std::vector<Claim> of_pools_;                    // For an addition, each line's first doubt.
   absl::flat_hash_map<RowName, uint64_t> places_;  // A section's own are under an empty row.
   absl::flat_hash_map<std::string, uint64_t> with_standing_;  // By section.
   uint64_t total_ = 0;

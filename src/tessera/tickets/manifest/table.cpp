@@ -121,11 +121,18 @@ Line line_of(const Header& header, const std::vector<std::string>& cells, size_t
   const bool is_run = !line[Column::kSeatRange].empty() || !line[Column::kLastSeat].empty() ||
                       !line[Column::kCount].empty();
   for (size_t i = 0; i < std::min(cells.size(), header.headings.size()); ++i) {
-    if (!header.columns.meanings[i] &&
-        (is_run ? says_every_other(cells[i]) : says_aisle_seat(cells[i])) &&
-        std::ranges::count(header.columns.rivals, i, &RivalColumn::at) == 0) {
-      line.rivals.push_back(
-          {is_run ? Column::kStep : Column::kRun, true, header.headings[i], cells[i]});
+    const std::optional<Column> meaning = header.columns.meanings[i];
+    const auto rival = [&] {
+      const auto found = std::ranges::find(header.columns.rivals, i, &RivalColumn::at);
+      return found == header.columns.rivals.end() ? std::nullopt : std::optional(found->column);
+    };
+    if (is_run && !meaning && says_every_other(cells[i]) && !rival())
+      line.rivals.push_back({Column::kStep, true, header.headings[i], cells[i]});
+    if (says_aisle_seat(cells[i]) && rival() != Column::kRun &&
+        (!meaning || meaning == Column::kTier || meaning == Column::kChannel)) {
+      // On all the seats of a block, it may be the block's name.
+      line.rivals.push_back({Column::kRun, true, header.headings[i], cells[i],
+                             AisleHeading{.describes = true, .is_read = meaning.has_value()}});
     }
   }
   return line;
