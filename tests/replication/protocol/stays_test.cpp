@@ -174,21 +174,6 @@ TEST_F(Stays, AnOverrulingOutlastsRestartsAndRebootsUntilItHasCaughtUp) {
   EXPECT_FALSE(a_run_overrules(Proof::kMoved));
 }
 
-TEST_F(Stays, AReturnBeginsALineOnlyOnceAVoterThatWasNotAwayHasAnswered) {
-  consensus::Stays stays(parts, Proof::kReturned);
-  for (const ReplicaId id : {1, 2, 3, 4}) {
-    wire::StayAnswer answer = answer_of(id);
-    answer.was_away = id != 4;
-    if (id == 4) answer.incarnation = Incarnation{9};
-    EXPECT_FALSE(stays.on_answer(id, answer));
-  }
-  EXPECT_TRUE(stays.untold());
-  EXPECT_TRUE(log.stays().empty());
-  EXPECT_FALSE(stays.on_answer(3, answer_of(3)));
-  EXPECT_FALSE(stays.untold());
-  EXPECT_FALSE(log.stays().empty());
-}
-
 TEST_F(Stays, OfThePreviousReleaseNeedNoDeedForALineFromBeforeThePledge) {
   consensus::Stays stays(parts, Proof::kNewest);
   const uint64_t number = uint64_t{1} << wire::Stay::kLineShift | wire::Stay::kUnpledged;

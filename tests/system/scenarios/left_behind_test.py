@@ -27,9 +27,9 @@ def test_a_vacated_copy_does_not_start_and_keeps_its_data_for_a_vouch():
         machine.stop()
         assert "has left this machine" in machine.log()
         assert machine.image() == before
-    for machine in old[1:]:
-        machine("vouch", "--yes")
-    old[0]("vouch", "--yes", "--accept-loss")  # None is left that could tell whether copies sold.
+    for machine in old:
+        assert "were vacated here" in machine("vouch", "--yes", check=False).stderr
+        machine("vouch", "--yes", "--accept-loss")
     start(*old)
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
 

@@ -10,7 +10,6 @@ from machines import all_ready, bring_up, get_ready, hold, sell, selling, start,
 from scenario import PATIENCE_S, eventually, promise, within
 
 LEFT_BEHIND = "its files were left behind"
-UNTOLD = "no replica can tell whether the copies have sold"
 
 
 def move(*machines):
@@ -20,13 +19,6 @@ def move(*machines):
     for copy in copies:
         copy("vouch", "--yes")
     return copies
-
-
-def move_back(copies, originals):
-    for original, copy in zip(originals, copies):
-        shutil.rmtree(original.data)
-        shutil.copytree(copy.data, original.data)
-        original("vouch", "--yes")
 
 
 def await_their_wait_for(place, *copies):
@@ -82,81 +74,6 @@ def test_copies_that_met_their_peers_in_turn_leave_no_trace():
     promise_that_it_joins(b, (c, d, e))
 
 
-def promise_a_refusal(original, *flags):
-    done = original("vouch", "--yes", *flags, check=False)
-    promise(done.returncode != 0 and "a copy of them may have sold" in done.stderr,
-            f"it says: {done.stdout}{done.stderr}")
-
-
-def test_originals_do_not_skip_the_peers_that_would_tell_them_of_their_copies():
-    cluster, (a, b, c, d, e) = selling()
-    stop(a, b, c, d, e)
-    copies = move(c, d, e)
-    bring_up(a, b, *copies)
-    stop(a, b, *copies)
-    for copy in copies:
-        copy("vacate")
-    for original in c, d, e:
-        promise_a_refusal(original, "--vacated")
-        original("vouch", "--yes")
-        promise_a_refusal(original, "--vacated")
-    start(c, d, e)
-    await_their_wait_for(f"{a.place} and {b.place}", c, d, e)
-    c.reboot()
-    promise_a_refusal(c, "--vacated")
-
-
-def call_off_a_move_of_all(size):
-    """The copies have sold a seat."""
-    cluster, originals = selling(size)
-    stop(*originals)
-    copies = move(*originals)
-    bring_up(*copies)
-    sell(cluster)
-    stop(*copies)
-    for copy in copies:
-        copy("vacate")
-    return cluster, originals, copies
-
-
-def promise_that_they_ask_for_the_loss(cluster, machines):
-    seen = [len(machine.log()) for machine in machines]
-    start(*machines)
-    eventually(lambda: any(machine.is_ready() for machine in machines) or all(
-        UNTOLD in machine.log()[since:] for machine, since in zip(machines, seen)), "the advice")
-    promise(hold(cluster, timeout="1s").returncode != 0, "the seat was held again")
-
-
-def test_originals_that_were_all_moved_sell_only_once_the_loss_is_accepted():
-    cluster, originals, _ = call_off_a_move_of_all(3)
-    for original in originals:
-        original("vouch", "--yes")
-    promise_that_they_ask_for_the_loss(cluster, originals)
-    for original in originals:
-        original.reboot()
-    promise_that_they_ask_for_the_loss(cluster, originals)
-    originals[0].stop()
-    originals[0]("vouch", "--yes", "--accept-loss")
-    originals[0].start()
-    sell(cluster)
-
-
-def test_originals_that_were_all_moved_take_the_copies_files_instead():
-    cluster, originals, copies = call_off_a_move_of_all(3)
-    for original in originals:
-        original("vouch", "--yes")
-    promise_that_they_ask_for_the_loss(cluster, originals)
-    stop(*originals)
-    move_back(copies, originals)
-    bring_up(*originals)
-    promise("conflict" in hold(cluster).stdout, "the sale was lost")
-
-
-def test_the_original_of_a_lone_replica_gets_no_plain_vouch():
-    _, (original,), _ = call_off_a_move_of_all(1)
-    promise_a_refusal(original)
-
-
 def call_off_too_late(new_disks=False):
     """The copies have sold a seat with one peer. Returns once the originals have been told."""
     cluster, (a, b, c, d, e) = selling()
@@ -174,7 +91,7 @@ def call_off_too_late(new_disks=False):
     for copy in copies:
         copy("vacate")
     for original in c, d, e:
-        original("vouch", "--yes")
+        original("vouch", "--yes", "--accept-loss")
     start(a, b, c, d, e)
     eventually(lambda: all(LEFT_BEHIND in original.log() for original in (c, d, e)), "the advice")
     cluster.stop(how=signal.SIGTERM)  # That gives them time to sync what they have heard.
@@ -186,7 +103,10 @@ def test_originals_that_were_left_behind_get_no_vouch_but_take_the_copies_files(
     for flags in (), ("--vacated",):
         done = originals[0]("vouch", "--yes", *flags, check=False)
         promise("may have sold since" in done.stderr, "it vouches for files that lack a sale")
-    move_back(copies, originals)
+    for original, copy in zip(originals, copies):
+        shutil.rmtree(original.data)
+        shutil.copytree(copy.data, original.data)
+        original("vouch", "--yes")
     bring_up(*peers, *originals)
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
 

@@ -39,15 +39,6 @@ std::string describe_wait(GroupId group, ReplicaId replica, const replica::Repor
         "all the replicas. That may take --accept-loss, and loses what only the copies had",
         fmt::join(ids, " or "), group, replica);
   }
-  if (report.untold) {
-    return fmt::format(
-        "its move was called off, and no replica can tell whether the copies have sold, since each "
-        "was moved too or has a new disk. If the copies have run together, move them back instead. "
-        "If they have not, or are lost, stop it, run `tessera vouch --group {} --replica {} --yes "
-        "--accept-loss` on its host and as its user, and start it. That gives up whatever the "
-        "copies sold",
-        group, replica);
-  }
   // It may vote only once all the others know of the move.
   if (report.moved && report.readiness == Readiness::kMayVote) {
     return fmt::format(

@@ -219,8 +219,7 @@ void Life::publish_status() {
   moving_.set_leading(replica_.leads() && status.report.ready);
   if (!status.report.diverged.empty()) moving_.stop();
   log_problems(status);
-  const std::pair wait(status.report.awaited, status.report.untold);
-  if (std::exchange(wait_, wait) != wait && status.report.awaited != 0) {
+  if (std::exchange(awaited_, status.report.awaited) != awaited_ && awaited_ != 0) {
     spdlog::warn("{}",
                  admin::describe_wait(host_.options.group, host_.options.replica, status.report));
   }

@@ -56,7 +56,7 @@ class Life final : private Observer {
   std::optional<std::string> rejoin_reason_;
   std::optional<std::string> divergence_;  // Until it is on the disk.
   std::vector<std::string> problems_;      // As last logged.
-  std::pair<ReplicaSet, bool> wait_;       // As last logged.
+  ReplicaSet awaited_ = 0;                 // As last logged.
   bool was_ready_ = false;
   bool bodies_left_ = false;  // The last turn did not empty the data socket.
   SetAsideFiles set_aside_{host_.directory};

@@ -170,14 +170,16 @@ std::shared_ptr<storage::Memory> memory_if_any(const Options& options) {
   }
 }
 
-void note_marks_folder(const storage::DirectoryOptions& in_use) {
+void note_folders(const storage::DirectoryOptions& in_use) {
   if (!in_use.memory) return;
-  std::ofstream(note_in_memory(in_use.owner)) << in_use.marks_folder;
+  std::ofstream(note_in_memory(in_use.owner)) << in_use.marks_folder << ' ' << in_use.folder;
 }
 
-std::optional<fs::path> noted_marks_folder(const storage::Owner& owner) {
-  fs::path folder;
-  return std::ifstream(note_in_memory(owner)) >> folder ? std::optional(folder) : std::nullopt;
+NotedFolders noted_folders(const storage::Owner& owner) {
+  fs::path marks;
+  fs::path data;
+  if (std::ifstream(note_in_memory(owner)) >> marks >> data) return {marks, data};
+  return {};
 }
 
 std::optional<std::string> why_the_proof_will_not_last(const Options& options) {

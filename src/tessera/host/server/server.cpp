@@ -103,7 +103,7 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   }
   storage::DataDirectory directory(disk, wanted);
   record_marks_folder(options.data_folder, wanted.marks_folder);
-  note_marks_folder(wanted);
+  note_folders(wanted);
   spdlog::info("its mark is in {}", wanted.marks_folder.string());
   Host host{options, whereabouts, disk, directory, board, stop_fd, generation};
   for (;;) {

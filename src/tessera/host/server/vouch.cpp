@@ -29,7 +29,7 @@ void refuse_root_for_another_user(const std::filesystem::path& data, const char*
 // witnesses. Returns false if they were not moved.
 bool end_move(storage::Disk& disk, const Options& options, Incarnation incarnation) {
   const storage::DirectoryOptions here = directory_options(options);
-  if (!storage::read_move_record(disk, here, incarnation)) return false;
+  if (!storage::has_move_record(disk, here, incarnation)) return false;
   const auto lock = storage::take_lock(disk, here.folder);
   storage::erase_memory(here.owner);  // First, since only the record lets a repeat get this far.
   storage::remove_move_record(disk, here, incarnation);
@@ -79,11 +79,12 @@ std::string vacate(const Options& options, bool data_is_named) {
   storage::DirectoryOptions here = directory_options(options);
   const bool data_is_known =
       data_is_named || std::filesystem::exists(storage::identity_file(here.folder));
-  if (!data_is_known) here.move_mark_from = noted_marks_folder(here.owner);
+  const NotedFolders noted = data_is_known ? NotedFolders{} : noted_folders(here.owner);
+  if (!data_is_known) here.move_mark_from = noted.marks;
   const std::string proof = storage::memory_file(here.owner);
   const bool had_proof = storage::erase_memory(here.owner);
   storage::RealDisk disk;
-  const std::vector<storage::Path> marks = storage::vacate(disk, here);
+  const std::vector<storage::Path> marks = storage::vacate(disk, here, noted.data);
   if (marks.empty() && !data_is_known) {
     throw std::runtime_error(fmt::format(
         "found neither its data in {} nor its mark in {}. Name the directory that it ran on with "

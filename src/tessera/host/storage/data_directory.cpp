@@ -178,8 +178,7 @@ std::string DataDirectory::take_over_mark() {
       return lack;
     }
     make_folders(disk_, options_.marks_folder);
-    if (const auto move = read_move_record(disk_, options_, identity_.incarnation))
-      write_move_record(disk_, options_, identity_.incarnation, *move);
+    if (has_move_record(disk_, options_, identity_.incarnation)) record_move();
     mark->write_anew(disk_, home);
     lock_new_mark();
     disk_.remove(idle_note_beside(file));
@@ -240,12 +239,9 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
 Proof DataDirectory::find_proof(Mark& mark, const FoundLog& found) {
   const bool bypassed = mark.was_bypassed(found);
   const Proof proof = mark.lead(proof_, bypassed ? std::optional(Proof::kNone) : std::nullopt);
-  if (mark.has_foreign_writes(found)) write_move_record(disk_, options_, identity_.incarnation);
+  if (mark.has_foreign_writes(found)) record_move();
   if (proof == Proof::kNewest) forget_move();  // It was killed just as it had caught up.
-  const auto move = read_move_record(disk_, options_, identity_.incarnation);
-  if (!move) return proof;
-  if (move == Move::kReturned)
-    return proof == Proof::kNone ? Proof::kReturnedWithoutVouch : Proof::kReturned;
+  if (!has_move_record(disk_, options_, identity_.incarnation)) return proof;
   // Before the pledge, a vouch for moved files leaves the proof that earlier releases know.
   if (proof == Proof::kVouched && identity_.pledged < wire::kStaysFormat) return Proof::kMoved;
   return proof == Proof::kNone ? Proof::kMovedWithoutVouch : proof;
@@ -273,6 +269,8 @@ void DataDirectory::forget_lack() {
   disk_.remove(options_.folder / kLack);
   disk_.sync_folder(options_.folder);
 }
+
+void DataDirectory::record_move() { write_move_record(disk_, options_, identity_.incarnation); }
 
 void DataDirectory::forget_move() { remove_move_record(disk_, options_, identity_.incarnation); }
 

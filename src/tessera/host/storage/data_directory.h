@@ -175,6 +175,7 @@ class DataDirectory {
  private:
   std::string find_reason_to_rejoin();
   std::string take_over_mark();
+  void record_move();
   Proof find_proof(Mark& mark, const FoundLog& found);
   void begin_life();
   void lock_new_mark();

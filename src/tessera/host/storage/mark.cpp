@@ -34,6 +34,18 @@ bool same_file(Birth recorded, Birth found) {
                                                      : recorded.inode == found.inode;
 }
 
+// What the third block holds once the mark is vacated.
+struct Births {
+  Birth own;
+  std::optional<Birth> data;
+};
+
+std::optional<Birth> data_left(File& mark, size_t block_bytes) {
+  const auto contents = read_wrapped(mark, offset_of_birth(block_bytes), Magic::kMark, block_bytes);
+  const auto births = contents ? decode<Births>(*contents) : std::nullopt;
+  return births ? births->data : std::nullopt;
+}
+
 }  // namespace
 
 Path mark_file(const Path& marks_folder, const Owner& owner) {
@@ -118,16 +130,23 @@ Mark::Origin Mark::origin_of(File& file, size_t block_bytes) {
   uint8_t version = 0;
   const auto contents =
       read_wrapped(file, offset_of_birth(block_bytes), Magic::kMark, block_bytes, &version);
-  const auto recorded = contents ? decode<Birth>(*contents) : std::nullopt;
-  if (birth != Birth{} && (!recorded || !same_file(*recorded, birth))) return Origin::kCopy;
+  Birth recorded;
+  const bool has_record = contents && Reader(*contents).get(recorded);
+  if (birth != Birth{} && (!has_record || !same_file(recorded, birth))) return Origin::kCopy;
   return version == kVacatedVersion ? Origin::kVacated : Origin::kOriginal;
 }
 
-void Mark::vacate(Disk& disk, const Path& file) {
+void Mark::vacate(Disk& disk, const Path& file, std::optional<Birth> data) {
   const auto out = disk.open(file);
-  write_wrapped(*out, offset_of_birth(disk.block_bytes()), Magic::kMark, encode(out->birth()),
-                disk.block_bytes(), kVacatedVersion);
+  if (const auto earlier = data_left(*out, disk.block_bytes())) data = earlier;
+  write_wrapped(*out, offset_of_birth(disk.block_bytes()), Magic::kMark,
+                encode(Births{out->birth(), data}), disk.block_bytes(), kVacatedVersion);
   out->sync();
+}
+
+std::optional<bool> Mark::was_vacated_with(std::optional<Birth> data) const {
+  const std::optional<Birth> left = data_left(*file_, block_bytes_);
+  return left && data ? std::optional(same_file(*left, *data)) : std::nullopt;
 }
 
 bool Mark::was_vacated(Disk& disk, const Path& file) {

@@ -24,8 +24,9 @@ class Mark {
   // Empty if the file is missing or damaged, or belongs to another life.
   static std::optional<Mark> open(Disk& disk, const Path& file, Checksum life);
 
-  // Records that the replica has left this machine. It lasts until a reset.
-  static void vacate(Disk& disk, const Path& file);
+  // Records that the replica has left this machine, and the birth of the data that it leaves, if
+  // that is known. It lasts until a reset, and a repeat changes no birth that is on record.
+  static void vacate(Disk& disk, const Path& file, std::optional<Birth> data);
   // Whether the file exists and says so, whichever life it is of.
   static bool was_vacated(Disk& disk, const Path& file);
 
@@ -38,6 +39,8 @@ class Mark {
   // A vacated mark counts as a copy too: it may be older than the replica's last word.
   [[nodiscard]] bool is_copy() const { return origin() != Origin::kOriginal; }
   [[nodiscard]] bool is_vacated() const { return origin() == Origin::kVacated; }
+  // Whether that is the data which the replica left. Empty if either is not known.
+  [[nodiscard]] std::optional<bool> was_vacated_with(std::optional<Birth> data) const;
   // Atomically replaces that file with an original that says the same.
   void write_anew(Disk& disk, const Path& file) const { write(disk, file, slot_, carried_); }
   // Writes and syncs. The log must already be synced as far as `synced`. `next` is nothing, or the

@@ -27,6 +27,12 @@ Path move_record(Path mark, Incarnation incarnation) {
   return mark;
 }
 
+// What tells a data directory from a copy of it.
+std::optional<Birth> birth_of(Disk& disk, const Path& folder) {
+  const Path file = identity_file(folder);
+  return disk.exists(file) ? std::optional(disk.open(file)->birth()) : std::nullopt;
+}
+
 // Earlier releases wrote no end block, and only this machine's mark can show where their log ends.
 void record_end(Disk& disk, const DirectoryOptions& options, const Identity& identity,
                 const Mark& mark) {
@@ -59,19 +65,22 @@ bool ran_here_last(Disk& disk, const DirectoryOptions& options, const Mark& mark
 
 }  // namespace
 
-std::vector<Path> vacate(Disk& disk, const DirectoryOptions& options) {
+std::vector<Path> vacate(Disk& disk, const DirectoryOptions& options,
+                         const std::optional<Path>& ran_on) {
   const auto identity = read_identity(disk, options.folder);
   if (identity) check_owner(*identity, options);
   const auto lock = disk.exists(options.folder) ? take_lock(disk, options.folder) : nullptr;
   std::vector<Path> files = marks_here(disk, options);
   const auto mark =
       identity ? Mark::open(disk, mark_in_use(disk, options), life_of(*identity)) : std::nullopt;
+  std::optional<Birth> data;
   // First, because a vacated mark is not believed, and so a repeat could not make up for this.
   try {
     if (mark && !mark->is_copy()) record_end(disk, options, *identity, *mark);
+    data = birth_of(disk, ran_on.value_or(options.folder));
   } catch (const DiskError&) {  // The disk may be why it moves. A vouch will say what is lacking.
   }
-  for (const Path& file : files) Mark::vacate(disk, file);
+  for (const Path& file : files) Mark::vacate(disk, file, data);
   return files;
 }
 
@@ -84,23 +93,16 @@ void refuse_if_vacated(Disk& disk, const DirectoryOptions& options) {
       options.folder.string(), file.string()));
 }
 
-std::optional<Move> read_move_record(Disk& disk, const DirectoryOptions& options,
-                                     Incarnation incarnation) {
-  for (const Path& mark : marks_here(disk, options)) {
-    const Path file = move_record(mark, incarnation);
-    if (disk.exists(file)) return disk.open(file)->size() == 0 ? Move::kArrived : Move::kReturned;
-  }
-  return std::nullopt;
+bool has_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation) {
+  return std::ranges::any_of(marks_here(disk, options), [&](const Path& mark) {
+    return disk.exists(move_record(mark, incarnation));
+  });
 }
 
-void write_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation,
-                       Move move) {
+void write_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation) {
   make_folders(disk, options.marks_folder);
   replace_file(disk, move_record(mark_file(options.marks_folder, options.owner), incarnation),
-               [&](File& out) {
-                 if (move == Move::kReturned)
-                   write_wrapped(out, 0, Magic::kMark, {}, disk.block_bytes());
-               });
+               [](File& /*empty*/) {});
 }
 
 void remove_move_record(Disk& disk, const DirectoryOptions& options, Incarnation incarnation) {
@@ -113,13 +115,14 @@ void remove_move_record(Disk& disk, const DirectoryOptions& options, Incarnation
 Proof proof_of_vouch(Disk& disk, const DirectoryOptions& options, const Identity& identity,
                      const Path& segments, const LogEnd& end) {
   if (options.original_vacated) return Proof::kVouched;
-  if (read_move_record(disk, options, identity.incarnation)) return Proof::kMoved;
+  if (has_move_record(disk, options, identity.incarnation)) return Proof::kMoved;
   const Checksum life = life_of(identity);
   for (const Path& file : marks_here(disk, options)) {
     const std::optional<Mark> mark = Mark::open(disk, file, life);
     if (!mark) continue;
     const bool only_changed_folders =
-        mark->is_vacated() && file.parent_path() != options.marks_folder;
+        mark->is_vacated() && file.parent_path() != options.marks_folder &&
+        !mark->was_vacated_with(birth_of(disk, options.folder)).value_or(false);
     if (mark->is_copy() && !only_changed_folders) continue;
     if (ran_here_last(disk, options, *mark, life, segments, end)) return Proof::kVouched;
   }
@@ -130,10 +133,9 @@ bool calls_a_move_off(Disk& disk, const DirectoryOptions& options, const Identit
                       const Path& segments, const LogEnd& end) {
   const Checksum life = life_of(identity);
   const auto mark = Mark::open(disk, mark_file(options.marks_folder, options.owner), life);
-  if (!mark) return false;
-  const bool was_away = mark->is_vacated() ||
-                        read_move_record(disk, options, identity.incarnation) == Move::kReturned;
-  return was_away && ran_here_last(disk, options, *mark, life, segments, end);
+  return mark && mark->is_vacated() &&
+         mark->was_vacated_with(birth_of(disk, options.folder)).value_or(true) &&
+         ran_here_last(disk, options, *mark, life, segments, end);
 }
 
 }  // namespace tessera::storage

@@ -243,25 +243,6 @@ void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& read
   if (noted > life.found.end.frame) disk.remove(note);
 }
 
-// The originals hold the same bytes whether or not their copies ran, so only a peer can tell them.
-void refuse_if_none_will_tell(const DirectoryOptions& options, const Identity& identity) {
-  const char* reason = nullptr;
-  if (identity.pledged < wire::kStaysFormat) {
-    reason = "In format 3, its peers need not know that";
-  } else if (options.group_size == 1) {
-    reason = "It has no peer that could tell";
-  } else if (options.original_vacated) {
-    reason = "Its peers can tell, if you leave out --vacated and start them all";
-  } else {
-    return;
-  }
-  throw Refusal(fmt::format(
-      "these files were vacated here, and a copy of them may have sold since. {}. If the copy has "
-      "run with the others, move it back instead. If it has not, or is lost, add --accept-loss, "
-      "which gives up what only the copies had",
-      reason));
-}
-
 // Until the caller writes the life's own identity, a start or another vouch sets them aside again,
 // where they were.
 void bring_back(Disk& disk, const DirectoryOptions& options, const Identity& present,
@@ -306,17 +287,20 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
   if (identity->stage == Stage::kClearing) finish_clearing(disk, folder, identity->incarnation);
   Life life = voting_life(disk, folder, *identity, readers);
   check(disk, options, readers, life, short_log);
-  const bool returns =
-      short_log == ShortLog::kRefuse &&
-      calls_a_move_off(disk, options, life.identity, life.folder / kSegments, life.found.end);
-  if (returns) refuse_if_none_will_tell(options, life.identity);
+  // They hold the same bytes whether or not a copy has sold, and no peer need know of that.
+  if (short_log == ShortLog::kRefuse &&
+      calls_a_move_off(disk, options, life.identity, life.folder / kSegments, life.found.end)) {
+    throw Refusal(
+        "these files were vacated here, and nothing shows whether a copy of them has sold since. "
+        "If a copy has been ready, move it back instead. If none has, or it is lost, add "
+        "--accept-loss, which gives up what only the copies had. Then start all the replicas");
+  }
   const Proof proof =
       was_succeeded(life) && !options.original_vacated
           ? Proof::kMoved
           : proof_of_vouch(disk, options, life.identity, life.folder / kSegments, life.found.end);
   if (proof == Proof::kMoved) {
-    write_move_record(disk, options, life.identity.incarnation,
-                      returns ? Move::kReturned : Move::kArrived);
+    write_move_record(disk, options, life.identity.incarnation);
   } else {
     remove_move_record(disk, options, life.identity.incarnation);
   }

@@ -56,11 +56,10 @@ class Node {
   [[nodiscard]] Role role() const;
   // What its probation allows, whether or not it is a member: kWithheld, kMayVote or kProven.
   [[nodiscard]] Readiness readiness() const;
-  // These six are explained in Probation and Stays.
+  // These five are explained in Probation and Stays.
   [[nodiscard]] bool on_probation() const { return probation_.has_value(); }
   [[nodiscard]] bool moved() const { return stays_.moved(); }
   [[nodiscard]] bool left_behind() const { return stays_.left_behind(); }
-  [[nodiscard]] bool untold() const { return stays_.untold(); }
   [[nodiscard]] bool awaits_witnesses() const { return probation_ && probation_->waiting(); }
   [[nodiscard]] ReplicaSet awaited() const { return probation_ ? probation_->awaited() : 0; }
   // Whether it stood in this term because the last leader asked it to.

@@ -181,7 +181,6 @@ ReplicaSet Probation::awaited() const {
   if (stays_.astray() || context.now < began_ + kQuietWait * context.settings.election_timeout) {
     return 0;
   }
-  if (stays_.untold()) return context.others();
   if (!stays_.left_behind()) {
     const ReplicaSet unaware = stays_.confirmed() ? 0 : context.others() & ~stays_.heard();
     if (stays_.moved() && unaware != 0) return unaware;

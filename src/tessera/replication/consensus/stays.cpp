@@ -34,10 +34,9 @@ Stays::Stays(Parts& parts, Proof proof)
     : parts_(parts),
       trusted_(parts.context.settings.trust_unproven_disks || TESSERA_PLANTED("no_probation") ||
                TESSERA_PLANTED("stale_proof_counts")),
-      vouched_(proof == Proof::kVouched || proof == Proof::kMoved || proof == Proof::kReturned),
-      moved_(proof >= Proof::kMoved),
-      must_begin_(asks_first() ? trusted_ : proof != Proof::kNewest),
-      away_(proof >= Proof::kReturned) {
+      vouched_(proof == Proof::kVouched || proof == Proof::kMoved),
+      moved_(proof == Proof::kMoved || proof == Proof::kMovedWithoutVouch),
+      must_begin_(asks_first() ? trusted_ : proof != Proof::kNewest) {
   const wire::Stay stay = own();
   std::vector<wire::Stay> stays = parts.log.stays();
   if (has_deed(stays, stay) || stay.is_hearsay()) return;
@@ -185,7 +184,7 @@ void Stays::begin() {
                         std::clamp<uint64_t>(context.run.low, 1, wire::Stay::kDeedRun - 1)};
   const wire::Stay deed = was_succeeded() ? stay.claim() : stay.deed();
   record(stay.line() == 0 ? std::vector{stay} : std::vector{stay, deed});
-  must_begin_ = away_ = untold_ = false;
+  must_begin_ = false;
   confirmed_ = vouched_ && !moved_;
   began_ = true;
   ask_anew();
@@ -227,7 +226,7 @@ bool Stays::on_ask(const peers::Sender& from, wire::StayAsk ask) {
       from,
       wire::StayAnswer{ask.asker, ask.run, context.id, context.incarnation, to_tell(),
                        latest_stay(log.synced_stays(), ask.asker, ask.incarnation), log.end().first,
-                       log.last(), voters_of(context.membership), from.stray, true, away_});
+                       log.last(), voters_of(context.membership), from.stray, true});
   if (from.stray) return false;
   const ReplicaSet others = std::exchange(ask.pass_to, 0) & keepers();
   parts_.post.to_peers(others, std::move(ask));
@@ -284,15 +283,10 @@ void Stays::judge_move() {
   const peers::Context& context = parts_.context;
   const Instant lately = context.now - kAnswerLasts * context.settings.heartbeat;
   heard_ = 0;
-  bool told = !away_;
   for (const auto& [who, answer] : answers_) {
-    if (!counts(answer) || (!began_ && answered_[answer.id] < lately)) continue;
-    heard_ |= only(answer.id);
-    told |= !answer.was_away && answer.voters[answer.id] == answer.incarnation;
+    if (counts(answer) && (began_ || answered_[answer.id] >= lately)) heard_ |= only(answer.id);
   }
-  const bool all = heard() == context.others();
-  untold_ = all && !told;
-  confirmed_ |= all && told;
+  confirmed_ |= heard() == context.others();
 }
 
 // The best log among those that are counted says who votes. Any may be taken for the best, since to

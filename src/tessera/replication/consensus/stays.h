@@ -17,9 +17,6 @@ namespace tessera::consensus {
 // other place has recorded it. No start outbids a later line, and nobody counts a word from an
 // earlier one. So any number of copies that were left behind can do nothing but rejoin.
 //
-// The originals of a move that was called off begin no line until a voter has answered that was not
-// away with them. Only such a one could tell them that their copies took over.
-//
 // Release 0.3.0 does outbid any line. So it gets no answer, and has no say, unless it shows the
 // deed of its place's latest line. Without answers it neither votes nor acknowledges.
 //
@@ -49,9 +46,7 @@ class Stays {
   [[nodiscard]] bool moved() const { return moved_ && !left_behind(); }
   // Whether another copy of these files has taken their place. Only a new vouch undoes that.
   [[nodiscard]] bool left_behind() const { return !vouched_ && !trusted_ && own().is_hearsay(); }
-  // Whether its move was called off, and no peer could have told it that its copy took over.
-  [[nodiscard]] bool untold() const { return untold_ && !confirmed() && !left_behind(); }
-  // As left_behind, for the peer that gives this stay as its own.
+  // The same for the peer that gives this stay as its own.
   [[nodiscard]] bool is_left_behind(const wire::Stay& stay) const;
   // For a witness that runs 0.3.0, whose testimony leaves out its stay.
   [[nodiscard]] wire::Stay stay_of_older(const wire::PeerHeader& witness) const;
@@ -104,9 +99,7 @@ class Stays {
   bool vouched_;
   bool moved_;
   bool must_begin_;
-  bool away_;            // It has returned from a move, and has yet to begin a line.
-  bool untold_ = false;  // All have answered, but each was away too or has a new disk.
-  bool began_ = false;   // In this run.
+  bool began_ = false;  // In this run.
   bool confirmed_ = false;
   std::map<std::pair<ReplicaId, Incarnation>, wire::StayAnswer> answers_;  // That confirm its stay.
   ReplicaSet heard_ = 0;

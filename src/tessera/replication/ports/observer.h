@@ -17,9 +17,6 @@ enum class Proof : uint8_t {
   // These two are of files that came from another machine, where a copy may still be able to start.
   kMoved,  // They were vouched for.
   kMovedWithoutVouch,
-  // The same two for the originals of a move that was called off. Their copies may have sold.
-  kReturned,
-  kReturnedWithoutVouch,
 };
 
 // What a replica tells its host. Calls come on the replica's thread, and must not call back in.

@@ -502,7 +502,6 @@ Report Replica::report() const {
           .moved = parts.node.moved(),
           .in_doubt = context.in_doubt && !parts.silenced,
           .left_behind = parts.node.left_behind(),
-          .untold = parts.node.untold(),
           .hang = std::string(parts.status_sender.hangs().cause()),
           .time_doubt_ms = parts.roster.time().value_or(peers::Reading{}).doubt_ms};
 }

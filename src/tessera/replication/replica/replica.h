@@ -76,7 +76,6 @@ struct Report {
   bool moved = false;        // Its files came from another machine, so it needs all that it awaits.
   bool in_doubt = false;     // Its state differs from a peer's, and no more replicas back its own.
   bool left_behind = false;  // Another copy of its files has taken their place.
-  bool untold = false;       // Its move was called off, and no peer can tell what its copy did.
   std::string hang;          // What has stopped working in it, if anything has.
   UnixMs time_doubt_ms = 0;  // As in peers::Reading.
 

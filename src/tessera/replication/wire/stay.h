@@ -75,7 +75,6 @@ struct StayAnswer {
   std::vector<Incarnation> voters;  // By place, as that log has them.
   bool stray = false;               // The answerer looks for the asker's place somewhere else.
   bool knows_lines = false;         // As in the question.
-  bool was_away = false;            // It was vacated, and knows of no line that began meanwhile.
 
   [[nodiscard]] Reach end() const { return {last_term, last}; }
 };

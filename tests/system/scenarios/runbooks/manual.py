@@ -154,10 +154,9 @@ class Operator:
             return self.vouch(host, vacated, "--accept-loss")
         return refusal
 
-    def vouch_in_place(self, hosts, *flags):
+    def vouch_in_place(self, hosts):
         self.stop(hosts, signal.SIGTERM)
-        refusals = side_by_side(lambda host: self.vouch(host, False, *flags), hosts)
-        for host, refusal in zip(hosts, refusals):
+        for host, refusal in zip(hosts, side_by_side(self.vouch, hosts)):
             if host in self.markless:
                 host.stopped_cleanly = False  # Its files are from before the run that has ended.
                 refusal = self.insist(host, refusal, host)
@@ -186,11 +185,7 @@ class Operator:
         voteless = self.lost | self.markless
         if any(row["ready"] for row in rows):
             return
-        untold = [self.group[row["replica"]] for row in rows
-                  if any("no replica can tell" in warning for warning in row["warnings"])]
-        if untold:  # Moves are called off before the copies start, so this may lose nothing.
-            self.vouch_in_place(untold[:1], "--accept-loss")
-        elif again := [host for host in waiting if host in self.vouch_again]:
+        if again := [host for host in waiting if host in self.vouch_again]:
             self.vouch_again.difference_update(again)
             self.vouch_in_place(again)
         elif len(voteless) < self.spare_votes():

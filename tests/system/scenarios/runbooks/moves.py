@@ -162,6 +162,8 @@ def call_off(op, rng, olds, news):
     for old, refusal in zip(olds, side_by_side(op.vouch, olds)):
         if old in not_vacated:
             refusal = op.insist(old, refusal, old)
+        elif refusal and "were vacated here" in refusal:  # The copies have not been started since.
+            refusal = op.vouch(old, False, "--accept-loss")
         promise(not refusal, f"vouch refuses the original on {old}: {refusal}")
 
 
