@@ -14,5 +14,6 @@ The note needs no sync, since one that is stale or lost only brings the refusal 
 **Cost.** One more file beside the mark, and a write of 32 bytes to the page cache for each sync before a start's first entry. Such a vouch forgets the old host's votes, as one on any other host does.
 
 **What stays refused.** A killed replica's mark may carry a frame that its log lacks. `vacate` puts that back. A copy from before `vacate` looks just like one that lacks a confirmed write.
+A kill between the sync of a vote and that of the mark also leaves the note stale. A tester (a model) who killed such hosts at random in their first second met the refusal in 8 runs of 129. It loses nothing, and `--accept-loss` ends it. No fix was tried, and `vouch_takes_it_back_after_a_power_cut_of_that_host` is expected to fail.
 
 **Tests.** In `scenarios.moved`: `vouch_takes_a_whole_copy_back_on_a_host_that_has_booted_meanwhile` and `vouch_refuses_a_copy_that_has_run_elsewhere_on_a_host_that_has_sold_meanwhile`.

@@ -5,7 +5,7 @@ import shutil
 import scenario
 from machines import bring_up, get_ready, hold, sell, selling, start, stop
 from rig import tessera
-from scenario import PATIENCE_S, eventually, promise, within
+from scenario import PATIENCE_S, eventually, known_issue, promise, within
 
 LEFT_BEHIND = "its files were left behind"
 
@@ -80,7 +80,7 @@ def test_a_start_before_the_vouch_does_not_hide_a_move_back():
     promise_a_wait_for_all(cluster, c, (d, e), (a, b))
 
 
-def test_vouch_takes_a_whole_copy_back_on_a_host_that_has_booted_meanwhile():
+def move_back_to_a_host_that_has_booted(lose_the_note):
     cluster, (a, b, c) = selling(3)
     stop(a, b, c)
     second = c.copy(site=1)
@@ -92,6 +92,8 @@ def test_vouch_takes_a_whole_copy_back_on_a_host_that_has_booted_meanwhile():
     c.start()
     eventually(lambda: "waits for" in c.log(), "its wait")
     c.stop()
+    if lose_the_note:  # It is never synced.
+        next(c.marks.glob("*.idle")).unlink()
     second("vacate")
     shutil.rmtree(c.data)
     shutil.copytree(second.data, c.data)
@@ -99,6 +101,15 @@ def test_vouch_takes_a_whole_copy_back_on_a_host_that_has_booted_meanwhile():
     promise(done.returncode == 0, done.stderr)
     bring_up(a, b, c)
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
+
+
+def test_vouch_takes_a_whole_copy_back_on_a_host_that_has_booted_meanwhile():
+    move_back_to_a_host_that_has_booted(lose_the_note=False)
+
+
+@known_issue
+def test_vouch_takes_it_back_after_a_power_cut_of_that_host():
+    move_back_to_a_host_that_has_booted(lose_the_note=True)
 
 
 def test_vouch_refuses_a_copy_that_has_run_elsewhere_on_a_host_that_has_sold_meanwhile():
