@@ -182,26 +182,6 @@ TEST_P(KnownIssues, BehindLinksOf1200KbitAFailoverTakesOver3s) {
   EXPECT_GT(longest_silence(killed), kLimit);
 }
 
-// Its followers' links have room. See journal/bugs/leader-behind-a-narrow-link-stays.md.
-TEST_P(KnownIssues, ALeaderBehindANarrowLinkKeepsTheLead) {
-  setup.clients = 4;
-  setup.settings = {.max_datagram_bytes = 1472, .copies = Copies::kAll, .log_bytes = 64 * kMiB};
-  start();
-  world->clients().set_load({.calls_per_s = 3000,
-                             .least_payload_bytes = 1000,
-                             .most_payload_bytes = 1000,
-                             .patience = 5s,
-                             .gives_up = true,
-                             .most_open = 100'000});
-  wait(1s);
-  const Term term = report(a).term;
-  world->fabric().narrow(node(a).ip(), 1'250'000, 200ms);
-  wait(8s);
-  EXPECT_EQ(report(b).term, term);
-  const History& calls = world->clients().history();
-  EXPECT_GT(std::ranges::count(calls, channel::Ending::kShed, &Attempt::ending), 1000);
-}
-
 TEST_P(KnownIssues, ACallIsShedForOver3sWhileLargeOnesTakeAHollowReplicasRation) {
   start_with_the_ration_taken();
   const Instant full = world->now();

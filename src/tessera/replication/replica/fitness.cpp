@@ -1,6 +1,7 @@
 #include "tessera/replication/replica/fitness.h"
 
 #include "tessera/base/hooks.h"
+#include "tessera/replication/replica/admission.h"
 
 namespace tessera::replica {
 namespace {
@@ -9,6 +10,10 @@ constexpr Duration kReviewPeriod = 400ms;
 constexpr size_t kBodiesToJudgeHearing = 8;
 constexpr size_t kBodiesToJudgeCrowding = 200;
 constexpr int kCrowdedPeriodsToHandOver = 3;
+// The queue that one burst leaves has drained by then.
+constexpr Duration kLongChoke = 2s;
+// A narrow link's queue comes and goes with the clients' windows.
+constexpr Duration kLongestRelief = 1s;
 // If leading is what crowds a machine, the lead would otherwise go round and round.
 constexpr Duration kLeastTimeAsHeir = 5s;
 // Where a commit takes this many election timeouts, every log fills in turn while its checkpoint
@@ -18,13 +23,15 @@ constexpr int kCommitsToWait = 3;
 
 }  // namespace
 
-Fitness::Fitness(peers::Context& context, const bodies::Pool& pool, const Sharing& sharing,
-                 bool heir)
+Fitness::Fitness(peers::Context& context, const peers::Roster& roster, const bodies::Pool& pool,
+                 const Sharing& sharing, bool heir)
     : context_(context),
+      roster_(roster),
       pool_(pool),
       sharing_(sharing),
       stays_until_(context.now + (heir ? kLeastTimeAsHeir : 0s)),
       had_room_(context.now),
+      choked_since_(context.now),
       period_began_(context.now),
       shed_before_(pool.lapsed()) {}
 
@@ -70,6 +77,33 @@ void Fitness::check_crowding(consensus::Leader& leader) {
   context_.observer.note("handing over leadership: another replica keeps up better");
 }
 
+void Fitness::watch_links() {
+  if (roster_.paths().flooded()) flooded_ = context_.now;
+  if (choked_[context_.id] < context_.now - kLongestRelief) choked_since_ = context_.now;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const wire::Status& status = roster_[id].status;
+    if (!status.open || Duration(status.intake_wait_us) > Admission::kTarget)
+      choked_[id] = context_.now;
+  }
+}
+
+// Admission cuts the load to what a flooded leader's link carries. That leaves too few bodies to
+// judge crowding by, and the queue makes every follower seem to trail.
+void Fitness::check_link(consensus::Leader& leader) {
+  if (choked_[context_.id] < std::max(choked_since_ + kLongChoke, stays_until_)) return;
+  if (flooded_ < choked_since_) return;
+  ReplicaSet clear = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (leader.fit_heir(id) && choked_[id] < context_.now - kLongChoke) clear |= only(id);
+  }
+  // Otherwise the next leader would wait for a narrow link too.
+  if (!context_.membership.is_quorum(clear)) return;
+  choked_since_ = context_.now;
+  if (!leader.hand_over(static_cast<ReplicaId>(std::countr_zero(clear)))) return;
+  TESSERA_MARK("leader's link is narrow");
+  context_.observer.note("handing over leadership: it takes in less than its followers");
+}
+
 // A checkpoint that never ends fills the log, while the log's own syncs look well.
 void Fitness::check_room(consensus::Leader& leader, bool room) {
   if (room || context_.at_disks_pace) had_room_ = context_.now;
@@ -84,6 +118,8 @@ void Fitness::check_room(consensus::Leader& leader, bool room) {
 }
 
 void Fitness::poll(consensus::Leader& leader, bool room) {
+  watch_links();
+  check_link(leader);
   review_period(leader);
   check_room(leader, room);
 }

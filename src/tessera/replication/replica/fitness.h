@@ -11,7 +11,8 @@ namespace tessera::replica {
 class Fitness {
  public:
   // `heir` says that the last leader handed over to this one.
-  Fitness(peers::Context& context, const bodies::Pool& pool, const Sharing& sharing, bool heir);
+  Fitness(peers::Context& context, const peers::Roster& roster, const bodies::Pool& pool,
+          const Sharing& sharing, bool heir);
 
   void on_ordered(const bodies::Body& body);
   // `room` is false while bodies wait for room in the log.
@@ -21,13 +22,20 @@ class Fitness {
   void review_period(consensus::Leader& leader);
   void check_hearing(consensus::Leader& leader);
   void check_crowding(consensus::Leader& leader);
+  void watch_links();
+  void check_link(consensus::Leader& leader);
   void check_room(consensus::Leader& leader, bool room);
 
   peers::Context& context_;
+  const peers::Roster& roster_;
   const bodies::Pool& pool_;
   const Sharing& sharing_;
   Instant stays_until_;  // However crowded it is.
   Instant had_room_;
+  // When each replica last had its door shut, or a queue on its way in that admission counts.
+  std::array<Instant, kMaxReplicas> choked_{};
+  Instant choked_since_;  // This one has been so again and again since then.
+  Instant flooded_ = Instant::min();
 
   // The bodies ordered in this period, and those of them that came only through followers.
   Instant period_began_;

@@ -29,7 +29,7 @@ Sequencer::Sequencer(peers::Context& context, peers::Roster& roster, peers::Post
       repliers_(context, roster),
       admission_(context, roster),
       sharing_(context, roster),
-      fitness_(context, pool, sharing_, heir),
+      fitness_(context, roster, pool, sharing_, heir),
       issued_{.term = context.term, .grant = roster.grant().grant} {}
 
 void Sequencer::issue_grant(const consensus::Leader& leader, size_t clients) {
