@@ -21,8 +21,13 @@ A write of under 25 ms can now only raise the estimate.
 
 **Cost.** A disk that has only had short writes takes a first burst unchecked, up to the bound of 48 MiB. It is synced in parts.
 
-**Still open.** A slow leader stays during the first 12 s of its checkpoint, and for up to 12 s after its followers were overloaded too. By the code, it also stays while too many followers run out of room at least every 2 s.
-A volume that is limited by a bucket of tokens looks quick until its own checkpoint, which comes every 10 s. So no measure of the followers' disks can tell sooner whether an heir would do better, and a leader that left sooner would pass the lead round an overloaded group.
+**Second fix.** That still left a slow leader in place during the first 12 s of its checkpoint, and for up to 12 s after its followers were overloaded too. On a slow disk one checkpoint follows another, so it stayed for 15 to 18.5 s in four runs.
+A log that is held back passes its entries on in bursts, which take an equal disk tens of milliseconds. So if its backlog has been full for 2 s, and a quorum of followers has synced every write within 12.5 ms, the leader now lets them run ahead. It left after 2.3 to 2.7 s in four runs.
+We had feared that a volume with a bucket of tokens would look idle, and pass the lead round an overloaded group. But there every replica is in a checkpoint nearly all the time.
+Eight runs of 35 s had no hand-over, on shared disks and on buckets of 0.1 and 1 s, at 40 to 72% of their rate. Nor had eight with a rule that did not ask for the full backlog, at 96 to 400%.
+
+**Still open.** Followers whose syncs take longer than that never look idle, so there the leader stays as before. A slow sync and a slow disk look alike in a status.
 
 **Tests.** `DiskPaces.FollowersWhoseSyncsAreSlowMayStillRunAhead`, `FollowersHiccupsDoNotAddUpToASlowDisk` and `AShortWriteMakesNoDiskLookSlow`, and `slow_disk.a_leader_whose_disk_alone_is_overloaded_hands_over_where_syncs_are_slow`.
-`hands_over_after_a_slow_spell` allows 5 s, and is still expected to fail. It depends on timing, so `DiskPaces.ALeaderIsExpectedToFail*` asserts the miss too.
+The second fix has `TimedDisks.ALeaderWhoseDiskAloneStaysSlowHandsOver` and `DiskPaces.ALeaderLetsIdleFollowersRunAheadDuringItsCheckpoint`.
+`hands_over_after_a_slow_spell` now gives its followers slow syncs. It allows 5 s, and is still expected to fail. It depends on timing, so `DiskPaces.ALeaderIsExpectedToFail*` asserts the miss too.

@@ -69,5 +69,16 @@ TEST_P(TimedDisks, AnOverloadIsShedAndLeavesAShortBacklog) {
   EXPECT_EQ(report(a).term, term);
 }
 
+TEST_P(TimedDisks, ALeaderWhoseDiskAloneStaysSlowHandsOver) {
+  start_with(kLoadBytesPerS / 2);
+  const Term term = report(a).term;
+  wait(3s);
+  ASSERT_GT(shed(), 0);
+  ASSERT_EQ(report(a).term, term);
+  for (const ReplicaId id : {b, c, d, e}) node(id).paces().log_bytes_per_s = 20 * kLoadBytesPerS;
+  until(
+      "a hand-over", [&] { return report(b).term != term; }, 5s);
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -166,9 +166,26 @@ TEST_F(DiskPaces, ALeaderKeepsToItsDiskUnlessTheOthersHaveProvedQuicker) {
   EXPECT_EQ(room(), UINT64_MAX);
 }
 
+TEST_F(DiskPaces, ALeaderLetsIdleFollowersRunAheadDuringItsCheckpoint) {
+  context.leader = context.id;
+  followers.strain_us = 2000;
+  for (int round = 0; round < 30; ++round) write(kMiB, 100ms, 100ms);
+  // Their ease under a load that its own disk takes too shows nothing.
+  EXPECT_EQ(room(), kMiB);
+  disk.unwritten_bytes = kMiB;
+  for (int round = 0; round < 19; ++round) write(kMiB, 100ms, 1s);
+  EXPECT_EQ(room(), 0);
+  write_twice(kMiB, 100ms, 1s);
+  EXPECT_EQ(room(), UINT64_MAX);
+  followers.strain_us = 25'000;
+  pass(1ms, 1s);
+  EXPECT_EQ(room(), 0);
+}
+
 // It asserts the miss. See journal/bugs/slow-leader-keeps-the-lead.md.
 TEST_F(DiskPaces, ALeaderIsExpectedToFailToLetQuickFollowersRunAheadDuringItsCheckpoint) {
   context.leader = context.id;
+  followers.strain_us = 60'000;  // Their syncs are slow, whatever they write.
   write(kMiB, 100ms, 100ms);
   disk.unwritten_bytes = kMiB;
   for (Duration checkpoint_for = 200ms; checkpoint_for < 11s; checkpoint_for += 100ms) {

@@ -123,6 +123,7 @@ def test_a_leader_whose_disk_alone_is_overloaded_hands_over_where_syncs_are_slow
 
 @known_issue
 def test_a_leader_whose_disk_alone_is_overloaded_hands_over_after_a_slow_spell():
+    """The followers' syncs stay slow, so they do not look idle."""
     cluster = Cluster.init(log_bytes=128 << 20)
     start_on_a_disk_that_can_slow_down(cluster)
     leader = cluster.leader()
@@ -130,7 +131,7 @@ def test_a_leader_whose_disk_alone_is_overloaded_hands_over_after_a_slow_spell()
     buy_too_fast(cluster, PATIENCE_S)
     eventually(lambda: metrics(0)["requests_shed_total"] > 0, "an overload")
     for follower in {0, 1, 2} - {leader}:
-        Path(f"disk-{follower}/slow").unlink()
+        Path(f"disk-{follower}/slow").rename(f"disk-{follower}/slow_syncs")
     promise(within(5, lambda: not metrics(leader)["is_leader"]), "the slow leader stayed for 5 s")
 
 

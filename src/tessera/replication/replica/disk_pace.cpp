@@ -20,6 +20,7 @@ constexpr Duration kHoldLasts = 2s;
 // A follower's disk counts as slow for this many times as long as its log has waited. So an
 // overload is remembered from one checkpoint to the next, and a hiccup is not.
 constexpr int kSlowPerWait = 8;
+constexpr Duration kIdleSync = DiskPace::kBacklog / 8;
 
 }  // namespace
 
@@ -68,6 +69,22 @@ bool DiskPace::others_are_quick() {
   return context_.membership.is_quorum(quick & context_.others());
 }
 
+// A log that is held back passes its entries on in bursts, each of which takes its own disk tens of
+// milliseconds. A disk that syncs every one at once is far quicker, even than twice this one.
+bool DiskPace::others_are_idle() {
+  const Instant now = context_.now;
+  ReplicaSet idle = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const wire::Status& status = roster_[id].status;
+    if (filled_at_ < now - kLongestWrite || !roster_.alive(id) || status.log_full ||
+        Duration(status.strain_us) > kIdleSync) {
+      idle_since_[id] = now;
+    }
+    if (now > idle_since_[id] + kHoldLasts) idle |= only(id);
+  }
+  return context_.membership.is_quorum(idle & context_.others());
+}
+
 void DiskPace::poll(const LogUsage& usage, Duration checkpoint_for) {
   const LogUsage before = std::exchange(seen_, usage);
   if (checkpoint_for == 0us) latency_alone_ = usage.write_latency;
@@ -86,9 +103,11 @@ void DiskPace::poll(const LogUsage& usage, Duration checkpoint_for) {
   if (checkpoint_for == 0us) rests_until_ = Instant::min();
   if (rests_until_ > context_.now) context_.wake_at(rests_until_);
   // A leader whose disk alone is slow lets the others run ahead, and then hands over. During its
-  // checkpoint it cannot tell that at first.
+  // checkpoint it cannot tell that at first, unless their disks are all but idle.
   const bool may_be_as_quick = checkpoint_for > 0us && checkpoint_for < kTimeToCompare;
-  in_force_ = !others_are_quick() || may_be_as_quick || !context_.leads();
+  const bool quick = others_are_quick() && !may_be_as_quick;
+  const bool idle = others_are_idle();
+  in_force_ = !context_.leads() || !(quick || idle);
   if (room(usage) == 0) held_back_at_ = context_.now;
   context_.at_disks_pace = in_force_ && context_.now < held_back_at_ + kHoldLasts &&
                            context_.now < wrote_at_ + kLongestWrite;

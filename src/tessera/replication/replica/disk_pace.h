@@ -39,6 +39,7 @@ class DiskPace {
   void rest(Duration wrote_for, uint64_t used_bytes);
   [[nodiscard]] uint64_t room_in_backlog(const LogUsage& usage) const;
   [[nodiscard]] bool others_are_quick();
+  [[nodiscard]] bool others_are_idle();
 
   peers::Context& context_;
   const peers::Roster& roster_;
@@ -54,6 +55,7 @@ class DiskPace {
   Instant held_back_at_ = Instant::min();
   Instant compared_at_ = context_.now;
   std::array<Instant, kMaxReplicas> slow_until_{};
+  std::array<Instant, kMaxReplicas> idle_since_{};
 };
 
 }  // namespace tessera::replica
