@@ -13,7 +13,7 @@ class TimedDisks : public Scenario {
     setup.settings = {.copies = Copies::kAll, .log_bytes = 64 * kMiB};
     start();
     for (const ReplicaId id : world->all()) node(id).paces().log_bytes_per_s = disk_bytes_per_s;
-    world->clients().set_load({.calls_per_s = kLoadBytesPerS / 16'000,
+    world->clients().set_load({.calls_per_s = kLoadBytesPerS / 16'000.0,
                                .least_payload_bytes = 16'000,
                                .most_payload_bytes = 16'000,
                                .patience = 5s,
