@@ -19,6 +19,16 @@ If one could, the pair is parted only for a short list of headings, where the ai
 **Holes in that fix.** Another tester (a model) found two, with the scripts `venues-1-a-cell-aisle-is-ignored-beside-a-quantity-of-1` and `venues-2-an-aisles-place-is-taken-for-its-name-or-for-a-no`.
 A cell `Aisle` was looked for only on lines without a count, and now is on all. And any cell passed for an aisle's name unless it spelt an inner seat, as `C/D` and `03/04` do not. Now only one label, or plain words, are a name. Punctuation other than a dash is a mark.
 
+A third tester (a model) found more, with the scripts `aisles-1` to `aisles-4` and `aisles-7`:
+
+| How it showed | Fix |
+|---|---|
+| Two seats of the tier `Aisle` were paired across a centre aisle, since a doubt about a tier was dropped | It parts them, except at the end of a row |
+| A list of seats under `Near aisle` passed for a description. The fix had caused that | Only a yes, an amount or one name does |
+| `Gate B` was refused as two labels. The fix had caused that too | Words for gates and directions may stand beside a label |
+| `odd` in a row's or a block's name gave every number | It counts as it does in a section's |
+| A line that only said `AISLE` went on sale | It is refused among numbered seats |
+
 **Cost.** A file that names another aisle for each part of a row is refused, unless its labels or another column part the row there too.
 What no column shows stays unseen: a block of one seat at the end of a row can have the same marks as the end of the block beside it.
 

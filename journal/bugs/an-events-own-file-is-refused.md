@@ -8,7 +8,7 @@ An outside tester (a model) found it by reading.
 
 **Fix.** No column is held against a line whose places the event has, since nothing in the file can change them. New lines are judged as before. A doubt about a heading, or about the file as a whole, counts only if the file adds places.
 
-A pool counts as one that the event has if all its lines together give its size. The first version compared each line alone, so a pool with a channel never did (`venues-4-a-pool-with-a-channel-is-never-settled`).
+A pool counts as one that the event has if all its lines together give its size. The first version compared each line alone, so a pool with a channel never did (`venues-4-a-pool-with-a-channel-is-never-settled`). The second still doubted such a pool's name and channel (`aisles-6-an-events-own-pool-is-doubted-again`).
 
 Dropping every doubt that names an old line was rejected: the doubt whether prices are in cents names the first line, but holds for the new ones too.
 

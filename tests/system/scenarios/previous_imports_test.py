@@ -239,6 +239,13 @@ def test_a_file_that_only_one_release_takes_for_a_repeat_keeps_its_first_answer(
         for web in (new, old, new):
             promise(web(*create[:3], key) == answer, (key, answer, web(*create[:3], key)))
     promise(new(*create[:3], "first")[0] >= 400, "the event's own key makes it pass")
+    # The reverse: only the event has the aisle.
+    assert new("POST", "/v1/imports?name=play", create[2], "parted")[0] == 201
+    plain = ("POST", "/v1/imports?name=play", HEADER + row("A", (1, 2)))
+    answer = old(*plain, "plain-by-old")
+    assert answer[0] == 201, answer
+    promise(new(*plain, "plain-by-old") == answer, new(*plain, "plain-by-old"))
+    promise([new(*plain, "plain-by-new")[0] for _ in range(2)] == [409, 409], "it passes")
 
 
 @known_issue

@@ -119,8 +119,38 @@ TEST(Wordings, TwoLabelsAreNoAislesName) {
     EXPECT_SAYS(run_with("Aisle\nS,A,1,6," + cell), "does not agree");
     EXPECT_SAYS(singles("Aisle", {cell, cell, cell}), "does not plainly say");
   }
-  for (const std::string cell : {"A1", "North East", "Süd", "#3"})
+  for (const std::string cell :
+       {"A1", "North East", "Süd", "#3", "Gate B", "Aisle 12 North", "Allée Nord"})
     EXPECT_EQ(problems(run_with("Aisle\nS,A,1,6," + cell)), "");
+}
+
+TEST(Wordings, ATierCalledAislePartsSeatsInDoubt) {
+  EXPECT_EQ(runs_of("Section,Row,Seat,Tier\nS,A,3,Wall\nS,A,1,Aisle\nS,A,2,Aisle\nS,A,4,Wall"),
+            "3|1|2|4");
+  EXPECT_EQ(runs_of(singles("Tier", {"Aisle", "Aisle", "Wall", "Wall", "Aisle", "Aisle"})),
+            "1 2|3 4|5 6");
+}
+
+TEST(Wordings, AListOfSeatsDescribesNoAisle) {
+  for (const std::string heading : {"Near aisle", "Aisle premium", "Aisle access"}) {
+    for (const char* cell : {"\"1, 4, 5, 8\"", "\"4,5\"", "4/5", "D & E"})
+      EXPECT_SAYS(run_with(heading + "\nS,A,1,8," += cell), "does not agree");
+    for (const char* cell : {"yes", "£2.50", "\"2,50\"", "Ramp"})
+      EXPECT_EQ(problems(run_with(heading + "\nS,A,1,8," += cell)), "");
+  }
+}
+
+TEST(Wordings, ALineForAGapIsNoSeat) {
+  for (const std::string gap : {"AISLE", "Gap", "pillar"})
+    EXPECT_SAYS(row_of("1 2 " + gap + " 3"), "seems to be no seat");
+  EXPECT_EQ(problems(row_of("Window Middle Aisle")), "");
+  EXPECT_EQ(problems("Section,Row,Seat,First seat,Count\nS,A,1,,\nS,A,,Pillar,1"), "");
+}
+
+TEST(Wordings, ARowOrBlockThatIsCalledOddNeedsAStep) {
+  for (const char* line : {"Block\nS,A (odd),1,7,", "Block\nS,A,2,8,Stalls even"})
+    EXPECT_SAYS(run_with(line), "could have every other seat");
+  EXPECT_EQ(runs_of(run_with("Step\nS,A (odd),1,5,2")), "1 3 5");
 }
 
 TEST(Wordings, PunctuationMayBeAMark) {
@@ -216,6 +246,7 @@ TEST(Wordings, AnEventTakesItsOwnFileThoughAColumnIsNowRefused) {
   const std::string whole = "Section,Capacity\nFloor,200";
   EXPECT_EQ(after(whole, shares + "Floor,,,50,fans,some\nS,A,1,,,"), "");
   EXPECT_EQ(std::ranges::count(after(whole, shares + "Floor,,,60,fans,some"), '\n'), 2);
+  EXPECT_EQ(after(whole, "Section,Row,Seat,Capacity,Channel\nFloor,,,200,NULL\nS,A,1,,"), "");
   // A doubt about a heading is one about each new place too.
   const std::string pool = "Section,Capacity\nFloor,50";
   EXPECT_EQ(after(pool, "Section,Capacity (rough)\nFloor,50"), "");

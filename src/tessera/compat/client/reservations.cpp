@@ -134,10 +134,12 @@ Callback with_older_reservations(Submitter& client, std::shared_ptr<PackedEvent>
 }
 
 OnCreated as_the_first_try(Submitter& client, const PackedEvent& event) {
-  if (!event.id || !event.reserve.origin.is_read_otherwise || event.older_readings.empty())
+  const api::Origin& origin = event.reserve.origin;
+  if (!event.id || origin == api::Origin{} ||
+      (origin.is_read_otherwise && event.older_readings.empty()))
     return
         [](api::EventId /*event*/, Reply&& reply, const Callback& done) { done(std::move(reply)); };
-  const PackedEvent& previous = event.older_readings.front();
+  const PackedEvent& previous = origin.is_read_otherwise ? event.older_readings.front() : event;
   // It shares an identity only with a reservation of that reading that stated no file. With no
   // group to choose from, it cannot take effect.
   api::ReserveEvent probe = event.reserve;

@@ -74,16 +74,29 @@ std::vector<std::string> words_in(std::string_view cell) {
   return words;
 }
 
-// As "3", "A1" or "North East". Two labels, as in "C/D" or "3–4", may be the seats beside it.
-bool is_one_name(const std::vector<std::string>& words) {
-  if (words.size() != 1) {
-    return std::ranges::all_of(words, [](const std::string& word) {
-      return word.size() > 2 && std::ranges::all_of(word, absl::ascii_isalpha);
-    });
-  }
-  const std::string word = as_counted(words[0]);
-  const std::optional<Counter> number = number_in(word);
-  return !range_in(word) && (!number || !has_digit(number->prefix));
+// As "3", "Gate B" or "North East". Two labels, as in "C/D" or "3–4", may be the seats beside it.
+bool is_one_name(std::vector<std::string> words) {
+  std::erase_if(words, [](const std::string& word) {
+    return among(
+        "gate door entrance entry exit stair stairs vom vomitory tunnel portal north south east "
+        "west upper lower no nr",
+        word);
+  });
+  return std::ranges::all_of(words, [&](const std::string& written) {
+    const std::string word = as_counted(written);
+    const std::optional<Counter> number = number_in(word);
+    return !range_in(word) &&
+           (words.size() == 1 ? !number || !has_digit(number->prefix) : !number && word.size() > 2);
+  });
+}
+
+// As "1.2 m" or "5,00", but "4,5" may be two seats.
+bool is_amount(std::string_view cell) {
+  const std::optional<Counter> last = number_in(cell);
+  if (!last || !has_digit(last->prefix)) return last.has_value();
+  const std::optional<Counter> first = number_in(last->prefix);
+  return first && !has_digit(first->prefix) &&
+         (first->suffix == "." || (first->suffix == "," && last->value != first->value + 1));
 }
 
 }  // namespace
@@ -141,7 +154,7 @@ bool describes_an_aisle(AisleHeading heading, std::string_view cell) {
     if (is_tick(cell) && !among("t 1", folded(cell))) return false;
     return is_one_name(words);
   }
-  if (heading.describes) return true;
+  if (heading.describes) return is_tick(cell) || is_amount(cell) || is_one_name(words);
   // As "Aisle left" = "3".
   if (heading.kind == AisleKind::kHand && is_one_name(words)) return !is_tick(cell);
   // As "Aisle side" = "Left" for a whole row.

@@ -46,9 +46,13 @@ class Aisles::Review {
   [[nodiscard]] std::pair<Verdict, std::string_view> judge(size_t second) const {
     std::pair verdict{Verdict::kAdjoin, std::string_view()};
     for (const Marks& marks : columns_) {
-      const Verdict own = judge(marks, second - 1, second);
+      Verdict own = judge(marks, second - 1, second);
+      if (own == Verdict::kInDoubt && marks.meaning.is_read)
+        own = ends_the_row(second - 1, second) || ends_the_row(second, second - 1)
+                  ? Verdict::kAdjoin
+                  : Verdict::kApart;
       if (own == Verdict::kApart) return {own, {}};
-      if (own == Verdict::kInDoubt && !marks.meaning.is_read) verdict = {own, marks.heading};
+      if (own == Verdict::kInDoubt) verdict = {own, marks.heading};
     }
     return verdict;
   }
@@ -113,6 +117,13 @@ class Aisles::Review {
     const bool is_in_block = other && *other < seats_.size() && seats_[*other].is_single &&
                              seats_[*other].block == seats_[seat].block;
     return is_in_block ? other : std::nullopt;
+  }
+
+  // As the first two seats of a row that is listed in order. Those are often sold as "Aisle".
+  [[nodiscard]] bool ends_the_row(size_t outer, size_t inner) const {
+    const std::optional<size_t> next = listed_beyond(inner, outer);
+    return !listed_beyond(outer, inner) && !beyond(outer, inner) && next &&
+           next == beyond(inner, outer) && !is_flagged_[*next] && is_flagged_[outer];
   }
 
   [[nodiscard]] Verdict judge(const Marks& marks, size_t first, size_t second) const {

@@ -67,21 +67,26 @@ Span span_between(std::string_view first, std::string_view last) {
                             quoted(first), quoted(last)));
 }
 
-// For a section such as "Stalls odd", whose run has no step and no sign of the other seats.
+// For a section, row or block such as "Stalls odd", whose run has no step and no sign of the other
+// seats.
 std::optional<std::string> doubt_about_side(const Line& line, std::string_view first,
                                             std::string_view last) {
   if (!line[Column::kStep].empty() || (!last.empty() && !line[Column::kCount].empty()))
     return std::nullopt;
-  const std::vector<std::string> words = words_of(line[Column::kSection]);
-  const bool odd = has_any(words, "odd odds");
-  if (odd == has_any(words, "even evens")) return std::nullopt;
-  const auto is_on_side = [&](std::string_view seat) {
-    const std::optional<Counter> number = number_in(seat);
-    return number && (number->value % 2 == 1) == odd;
-  };
-  if (!is_on_side(first) || (!last.empty() && !is_on_side(last))) return std::nullopt;
-  return fmt::format(R"(the section {} could have every other seat; give a "step" of 2, or of 1)",
-                     quoted(line[Column::kSection]));
+  for (const std::string_view name :
+       {line[Column::kSection], line[Column::kRow], std::string_view(line.part)}) {
+    const std::vector<std::string> words = words_of(name);
+    const bool odd = has_any(words, "odd odds");
+    if (odd == has_any(words, "even evens")) continue;
+    const auto is_on_side = [&](std::string_view seat) {
+      const std::optional<Counter> number = number_in(seat);
+      return number && (number->value % 2 == 1) == odd;
+    };
+    if (!is_on_side(first) || (!last.empty() && !is_on_side(last))) continue;
+    return fmt::format(R"({} could have every other seat; give a "step" of 2, or of 1)",
+                       quoted(name.substr(0, name.find_last_not_of('\n') + 1)));
+  }
+  return std::nullopt;
 }
 
 Span span_from(std::string_view first, int64_t distance) {

@@ -46,7 +46,7 @@ struct AisleHeading {
   bool names = false;      // "Aisle", "Entry aisle"
   bool describes = false;  // "Aisle width"
   bool says_has = false;   // A run that "has an aisle" may have it anywhere.
-  bool is_read = false;    // As the tier's is. It cannot be deleted, so it is never in doubt.
+  bool is_read = false;    // As the tier's is. It cannot be deleted, so a doubt parts the seats.
 };
 
 // A column that is not read, though it could say what another does.

@@ -88,6 +88,16 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
       if (!stretch.one_by_one) continue;
       seats.insert(seats.end(), stretch.row.seats.begin(), stretch.row.seats.end());
     }
+    const bool has_numbers = std::ranges::any_of(seats, has_digit);
+    for (const std::string_view seat : seats) {
+      if (!has_numbers || has_digit(seat) || row.present.contains(seat) ||
+          !among("aisle gangway walkway gap space empty pillar stairs steps", letters_of(seat)))
+        continue;
+      doubt(import, row.line_of_seat.at(seat_key(seat)),
+            fmt::format("{} seems to be no seat; delete the line and mark the gap in a column "
+                        "\"run\", or if it is a seat, give it as a first seat with a count of 1",
+                        quoted(seat)));
+    }
     for (const std::string_view seat : find_several(seats)) {
       if (!row.present.contains(seat))
         doubt(import, row.line_of_seat.at(seat_key(seat)), several_seats(seat));
@@ -306,9 +316,10 @@ class Draft {
     for (const Column column :
          {Column::kSection, Column::kRow, Column::kSeat, Column::kFirstSeat}) {
       if (!is_escaped(line[column])) continue;
-      doubt(import_, line.number,
-            fmt::format("{} is a spreadsheet's way to keep a label as text; write only the label",
-                        quoted(line[column])));
+      rivals_.doubt_about(
+          line, places,
+          fmt::format("{} is a spreadsheet's way to keep a label as text; write only the label",
+                      quoted(line[column])));
     }
     // Labels with ASCII digits are reviewed with the rest of their row.
     if (const std::string seat = as_counted(line[Column::kSeat]);
@@ -317,10 +328,11 @@ class Draft {
       doubt(import_, line.number, several_seats(line[Column::kSeat]));
     }
     if (!places.channel.empty() && is_nothing(places.channel)) {
-      doubt(import_, line.number,
-            fmt::format("{} could be a channel or the general sale; give the channel a name, or "
-                        "leave the cell empty",
-                        quoted(places.channel)));
+      rivals_.doubt_about(
+          line, places,
+          fmt::format("{} could be a channel or the general sale; give the channel a name, or "
+                      "leave the cell empty",
+                      quoted(places.channel)));
     }
   }
 

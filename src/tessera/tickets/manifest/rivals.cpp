@@ -132,15 +132,19 @@ void Rivals::check(const Line& line, const Places& places, Settled settled) {
     const std::optional<uint64_t> number = parse_digits(rival.cell);
     if (!number || names_exceptions(rival.heading) ||
         (rival.column != kCount && rival.column != kSeatRange)) {
-      if (!is_pool || options_.event == nullptr) {
-        doubt(import_, line.number, std::move(message));
-      } else if (of_pools_.empty() || of_pools_.back().line != line.number) {
-        of_pools_.push_back({line.number, row, 0, std::move(message)});
-      }
+      doubt_about(line, places, std::move(message));
     } else if (claims_.empty() || claims_.back().row != row || claims_.back().places != number) {
       if (claims_.size() == api::kMaxSeats) throw BadLine(message);
       claims_.push_back({line.number, row, *number, std::move(message), is_pool});
     }
+  }
+}
+
+void Rivals::doubt_about(const Line& line, const Places& places, std::string message) {
+  if (!places.seats.empty() || options_.event == nullptr) {
+    doubt(import_, line.number, std::move(message));
+  } else if (of_pools_.empty() || of_pools_.back().line != line.number) {
+    of_pools_.push_back({line.number, RowName(line[kSection], ""), 0, std::move(message)});
   }
 }
 

@@ -17,6 +17,8 @@ class Rivals {
   // pool, or all of its places.
   enum class Settled : uint8_t { kNothing, kPrice, kAll };
   void check(const Line& line, const Places& places, Settled settled);
+  // Notes a doubt about the line, unless it turns out to be of a pool that the event has.
+  void doubt_about(const Line& line, const Places& places, std::string message);
   // `settled_pools` names those that the event has with the file's size, which takes all their
   // lines.
   void finish(const std::set<std::string>& settled_pools);
