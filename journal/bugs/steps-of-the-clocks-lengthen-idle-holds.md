@@ -14,6 +14,9 @@ So a monotonic clock that leaps or stands still can cost or give a hold a second
 | Log the time more often | An idle group would sync more often, and some gain would stay |
 | Measure every step by the replicas' monotonic clocks | That was [taken away](../holds-stand-still.md), since it ended holds early |
 
+An outside tester (a model) then set the clocks back by 5.4 s, 0.7 s after an entry (`timing-2-a-step-back-of-just-over-5-s-stops-idle-holds`). Log time waited, so the hold gained the whole step.
+The leader had compared the clocks with that entry's time. It now adds what has passed since.
+
 **Cost.** One entry for each step. A step in an election still gives a hold that election's time, as an outage does.
 
-**Test.** `sim.Seeds/ClockSteps.ThatNoRequestSeesLeaveAHoldItsTrueTime`.
+**Tests.** `sim.Seeds/ClockSteps.ThatNoRequestSeesLeaveAHoldItsTrueTime` and `BackOfJustOver5sCountWheneverAnIdleGroupTakesThem`.

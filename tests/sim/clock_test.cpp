@@ -178,6 +178,16 @@ TEST_P(ClockSteps, ThatNoRequestSeesLeaveAHoldItsTrueTime) {
   EXPECT_LT(std::chrono::abs(true_gain()) / 1ms, 500);
 }
 
+TEST_P(ClockSteps, BackOfJustOver5sCountWheneverAnIdleGroupTakesThem) {
+  hold();
+  for (int step = 1; step <= 5; ++step) {
+    wait(10'150ms);
+    set_clocks(world->all(), step * -5200ms);
+  }
+  wait(10s);
+  EXPECT_LT(std::chrono::abs(true_gain()) / 1ms, 500);
+}
+
 TEST_P(ClockSteps, MayComeOneByOneUnderLoad) {
   hold();
   load(200);
@@ -755,6 +765,25 @@ TEST_P(HoldTime, PassesForAtMost5sIfTheNextLeaderCannotCommit) {
       }
     }
   }
+}
+
+// Its followers work out for themselves that its last entries have committed.
+TEST_P(HoldTime, StandsStillInAHangWhoseLeaderDiesJustAsItEnds) {
+  hold();
+  load(100);
+  // After slow commits a leader orders for longest.
+  for (const ReplicaId id : world->all())
+    node(id).paces().least_sync = node(id).paces().most_sync = 1200ms;
+  wait(10s);
+  const ReplicaId leader = leader_among(world->all());
+  for (const ReplicaId id : world->all()) node(id).paces() = {.log = {.hung = true}};
+  wait(8s);
+  node(leader).kill();
+  for (const ReplicaId id : world->all_but({leader})) node(id).paces() = {};
+  leader_among(world->all_but({leader}));
+  world->heal();
+  await_all_ready();
+  EXPECT_GT(true_gain() / 1ms, 8000 - 5000);
 }
 
 TEST_P(HoldTime, PassesInAShortSilenceUnderTwoLeaders) {

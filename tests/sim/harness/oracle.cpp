@@ -134,11 +134,13 @@ Instant Oracle::created(Index index) const {
 }
 
 // Holds stand still for a short gap only as a doubt about the time shrinks, if an entry of this
-// leader's has waited for seconds since its last flag, or if it had known no recent commit, and had
-// none of its own yet, when the gap began.
+// leader's has waited for seconds since its last flag, if one did so as the last leader's log
+// ended, or if it had known no recent commit, and had none of its own yet, when the gap began.
 void Oracle::check_flag(Index index, const Slot& slot) const {
   const Slot& last = slots_.at(index - 1);
   if (slot.time > last.time + kLongestGapMs || slot.doubt_ms < last.doubt_ms) return;
+  // Clocks that went back meanwhile have made a long gap look short.
+  if (created(index) - created(index - 1) > std::chrono::milliseconds(kLongestGapMs)) return;
   const auto is_own = [&](Index at) {
     return at > Index{} && slots_.at(at).committed == slot.committed;
   };
@@ -151,6 +153,12 @@ void Oracle::check_flag(Index index, const Slot& slot) const {
   Index told = index;   // The first of those with the last time.
   for (; is_own(first - 1); first = first - 1) {
     if (told == first && slots_.at(first - 1).time == last.time) told = first - 1;
+  }
+  // The last leader left the outage to this one.
+  for (Index at = first - 1; at > Index{} && slots_.at(first - 1).time == last.time; at = at - 1) {
+    const Instant committed = std::min(slots_.at(at).first_applied, created(index));
+    if (committed < created(first - 1)) break;
+    if (committed - created(at) > kLeastStall) return;
   }
   const bool had_no_commit = slots_.at(first).leader_applied >= created(told);
   UnixMs oldest = last.time;

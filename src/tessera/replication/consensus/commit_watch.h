@@ -10,12 +10,18 @@ namespace tessera::consensus {
 constexpr UnixMs kTellTimeMs = 900;
 
 // Tells a leader when its group has stopped committing, and afterwards whether that was an outage.
+// Each replica's log has one too, since the leader may die before it has logged that.
 class CommitWatch {
  public:
+  explicit CommitWatch(Instant now) : flowing_at_(now), committed_at_(now) {}
   // `committed` is the time of the last entry that the new leader knows to be committed. It may yet
   // hear of old commits up to `last`, the end of its log, but those show no progress.
-  CommitWatch(Instant now, Index last, UnixMs committed)
-      : flowing_at_(now), committed_at_(now), inherited_(committed), commit_(last) {}
+  CommitWatch(Instant now, Index last, UnixMs committed, const CommitWatch& logs)
+      : flowing_at_(now),
+        committed_at_(now),
+        inherited_(committed),
+        commit_(last),
+        outage_(logs.outage_) {}
 
   // Call it at each turn, and before each append.
   void note(Instant now, Index commit, Index last) {
@@ -33,11 +39,14 @@ class CommitWatch {
   // The first entry with a later time ends an outage. Returns whether this is that entry.
   bool note_append(Instant now, UnixMs last, UnixMs time) {
     waiting_ = true;
+    if (time < last) outage_ = false;  // A step back ages no hold either.
     if (time <= last) return false;
     if (const std::optional<UnixMs> committed = std::exchange(inherited_, {}))
       inherit(now, time - std::min(time, *committed));
     return std::exchange(outage_, false);
   }
+  // For a log's watch: some leader has logged another time, and has ended any outage before it.
+  void note_new_time() { outage_ = false; }
   // Whether to order nothing for now. An entry would age the holds whenever it committed, though
   // nobody could pay meanwhile. `usual` is how long the last commit took, or zero if none has come.
   [[nodiscard]] bool stalled(Instant now, Duration usual) const {
@@ -71,7 +80,7 @@ class CommitWatch {
   std::optional<UnixMs> inherited_;  // Until it has logged a later time.
   // Of the entries in an outage. An idle group may have stopped just after the one before them.
   Duration least_wait_ = kLongestWait;
-  Index commit_;
+  Index commit_{};
   bool has_committed_ = false;
   bool waiting_ = false;
   bool outage_ = false;

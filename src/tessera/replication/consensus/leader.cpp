@@ -61,7 +61,8 @@ void Leader::tell_time() {
 }
 
 void Leader::follow_clocks_back() {
-  const std::optional<UnixMs> time = parts_.roster.clocks().set_back_from(parts_.log.last_time());
+  const std::optional<UnixMs> time =
+      parts_.roster.clocks().set_back_from(parts_.log.last_time() + untold_ms());
   if (!time || !takes_entries()) return;
   TESSERA_MARK("log time set back");
   parts_.context.observer.note("setting log time back, as a majority's clocks have been");
@@ -69,12 +70,17 @@ void Leader::follow_clocks_back() {
   append({.time = *time});
 }
 
-// The entry that follows a step of the clocks ages no hold, so the time since the last one would be
-// lost. But if that one is over a second old, the group has been out, and no hold should age.
-void Leader::tell_time_before_step() {
+// The time that holds have aged since the last entry. If that one is over a second old, the group
+// has been out, and none has aged.
+UnixMs Leader::untold_ms() const {
   const peers::Context& context = parts_.context;
-  if (!told_at_ || !context.awaits_time || context.now - *told_at_ > 1s) return;
-  const auto passed_ms = static_cast<UnixMs>((context.now - *told_at_) / 1ms);
+  if (!told_at_ || !context.awaits_time || context.now - *told_at_ > 1s) return 0;
+  return static_cast<UnixMs>((context.now - *told_at_) / 1ms);
+}
+
+// The entry that follows a step of the clocks ages no hold, so that time would be lost.
+void Leader::tell_time_before_step() {
+  const UnixMs passed_ms = untold_ms();
   if (passed_ms == 0) return;
   append({.time = parts_.log.last_time() + passed_ms, .doubt_ms = parts_.log.last_doubt_ms()});
 }

@@ -48,6 +48,7 @@ class Leader {
   };
 
   void follow_clocks_back();
+  [[nodiscard]] UnixMs untold_ms() const;
   void tell_time_before_step();
   void renew_era();
   Index append(wire::Entry entry);
@@ -101,7 +102,7 @@ class Leader {
   std::optional<std::pair<Index, Instant>> timed_;
   Duration commit_time_{};
   CommitWatch watch_{parts_.context.now, parts_.log.last(),
-                     parts_.log.time_at(parts_.context.commit)};
+                     parts_.log.time_at(parts_.context.commit), parts_.log.watch()};
 };
 
 }  // namespace tessera::consensus

@@ -260,6 +260,8 @@ void RaftLog::save_solid() {
 }
 
 void RaftLog::poll() {
+  watch_.note(context_.now, context_.commit, last());
+  if (std::exchange(watched_time_, last_time()) != last_time()) watch_.note_new_time();
   // Under load an entry's sync takes it along first.
   if (!unsynced_.empty() || !has_news()) return;
   const Duration patience = context_.commit == last() ? 0us : kStuckTailPatience;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "tessera/replication/bodies/pool.h"
+#include "tessera/replication/consensus/commit_watch.h"
 #include "tessera/replication/consensus/holding.h"
 #include "tessera/replication/ports/log.h"
 
@@ -137,6 +138,8 @@ class RaftLog {
   void save_solid();
   // Does so soon after the last entry too. After a power cut, only that shows what was answered.
   void poll();
+  // Whether the last entry was followed by an outage, for the next leader to flag.
+  [[nodiscard]] const CommitWatch& watch() const { return watch_; }
   void save_vote(const wire::StoredVote& vote);
   [[nodiscard]] bool vote_synced() const { return vote_write_ <= synced_write_; }
   // The latest stay that is known of each incarnation, and the same as the disk has them.
@@ -192,6 +195,8 @@ class RaftLog {
   Instant solid_due_;
   WriteId vote_write_ = 0;
   WriteId synced_write_ = 0;
+  CommitWatch watch_{context_.now};
+  UnixMs watched_time_ = 0;
 };
 
 // Calls `take` with each part of the entry's record, in order. `head` is scratch space.
