@@ -147,6 +147,25 @@ TEST(Wordings, ALineForAGapIsNoSeat) {
   EXPECT_EQ(problems("Section,Row,Seat,First seat,Count\nS,A,1,,\nS,A,,Pillar,1"), "");
 }
 
+TEST(Wordings, ASeatThatItsLineCallsRemovedIsRefused) {
+  for (const auto& [heading, cells] : Cases{{"Status", "Open,Killed"},
+                                            {"Note", ",not for sale"},
+                                            {"For sale", "Yes,No"},
+                                            {"Sellable", "1,0"},
+                                            {"Is removed", "N,Y"},
+                                            {"Killed", "FALSE,TRUE"}}) {
+    const Labels both = absl::StrSplit(cells, ',');
+    EXPECT_EQ(problems(singles(heading, both)).substr(0, 7), "line 3:") << heading;
+    EXPECT_EQ(runs_of(singles(heading, {both[0], both[0]})), "1 2") << heading;
+  }
+  EXPECT_SAYS(run_with("Except\nS,A,K,P,N"), "does not agree");
+}
+
+TEST(Wordings, ADittoMarkIsNoLabel) {
+  for (const std::string mark : {R"("""")", "〃", "''", "ditto"})
+    EXPECT_SAYS("Section,Row,Seats\nS,A,1-3\nS," + mark + ",4-8", "the cell above it");
+}
+
 TEST(Wordings, ARowOrBlockThatIsCalledOddNeedsAStep) {
   for (const char* line : {"Block\nS,A (odd),1,7,", "Block\nS,A,2,8,Stalls even"})
     EXPECT_SAYS(run_with(line), "could have every other seat");

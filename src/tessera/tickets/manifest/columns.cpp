@@ -197,7 +197,7 @@ std::optional<Column> guess_at(std::string_view text) {
       names_a_way_to_count(words_in_heading(text)) || has_any(words, "increment") ||
       (has_any(words, "step") && !has_any(words, kOfStairs)))
     return kStep;
-  if (names_exceptions(text)) return kSeatRange;
+  if (names_exceptions(text) || names_presence(text)) return kSeatRange;
   if (among("lastrow torow rowto endrow rowend rowthru", rest)) return kRow;
   return std::nullopt;
 }
@@ -302,13 +302,25 @@ bool says_every_other(std::string_view cell) {
 bool names_exceptions(std::string_view heading) {
   Words words = words_of(heading);
   std::erase_if(words, [](const std::string& word) {
-    return among("seat seats number numbers no nos for to of", word);
+    return among("seat seats number numbers no nos for to of is", word);
   });
   return among(
       "except exception exceptions exclude excluded excluding exclusions skip skipped omit omitted "
       "missing without "
-      "remove removed deleted absent killed kills unavailable gap gaps notsale nonexistent",
+      "remove removed deleted absent kill killed kills unavailable gap gaps notsale nonexistent",
       absl::StrReplaceAll(absl::StrJoin(words, ""), {{"seats", ""}}));
+}
+
+bool names_presence(std::string_view heading) {
+  return among("forsale isforsale sellable issellable saleable exists", letters_of(heading));
+}
+
+bool says_left_out(std::string_view cell) {
+  return std::ranges::any_of(
+      std::array{"kill", "killed", "removed", "deleted", "not for sale", "no seat"},
+      [&](const char* said) {
+        return absl::EqualsIgnoreCase({cell.data(), cell.size()}, said);
+      });
 }
 
 Columns read_headings(std::span<const std::string> headings, std::optional<unsigned> decimals) {

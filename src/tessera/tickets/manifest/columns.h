@@ -74,6 +74,12 @@ std::optional<Column> column_named(std::string_view cell);
 // Whether the heading is of seats that are left out, as "Except" is.
 bool names_exceptions(std::string_view heading);
 
+// Whether a no under the heading, as under "For sale", says that the line has no places.
+bool names_presence(std::string_view heading);
+
+// Whether the cell, as "Killed", says that under any heading.
+bool says_left_out(std::string_view cell);
+
 // As words_of, but "IsOddOnly" has three.
 std::vector<std::string> words_in_heading(std::string_view heading);
 

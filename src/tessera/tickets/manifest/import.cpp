@@ -321,6 +321,12 @@ class Draft {
           fmt::format("{} is a spreadsheet's way to keep a label as text; write only the label",
                       quoted(line[column])));
     }
+    for (const Column column : {Column::kSection, Column::kRow, Column::kTier, Column::kChannel}) {
+      if (!is_ditto(line[column])) continue;
+      rivals_.doubt_about(line, places,
+                          fmt::format("{} seems to stand for the cell above it; fill in every line",
+                                      quoted(line[column])));
+    }
     // Labels with ASCII digits are reviewed with the rest of their row.
     if (const std::string seat = as_counted(line[Column::kSeat]);
         !has_digit(line[Column::kSeat]) && has_digit(seat) &&

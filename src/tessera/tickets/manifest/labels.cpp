@@ -146,6 +146,10 @@ bool is_spoilt(std::string_view label) {
           label.find_first_not_of("0123456789.,E+") == kNotFound);
 }
 
+bool is_ditto(std::string_view label) {
+  return among(R"(" '' ,, “ ” „ ″ 〃 -"- ditto Ditto DITTO do. dito)", label);
+}
+
 bool is_escaped(std::string_view label) {
   return (label.starts_with("=\"") && label.ends_with('"')) ||
          (label.starts_with('\'') && is_number(label.substr(1)));

@@ -37,6 +37,9 @@ bool is_spoilt(std::string_view label);
 // What makes a spreadsheet keep a number as text: ="01" or '01.
 bool is_escaped(std::string_view label);
 
+// What people write for "as above".
+bool is_ditto(std::string_view label);
+
 struct Range {
   std::string_view first;
   std::string_view last;

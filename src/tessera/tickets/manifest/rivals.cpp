@@ -86,6 +86,10 @@ bool Rivals::agrees(const Line::Rival& rival, const Line& line, const Places& pl
     case kLastSeat:
       return seats.empty() ? rival.vague : is_end(rival, line, seats.back());
     case kSeatRange:
+      if (names_presence(rival.heading)) return !says_no(rival.cell) && !says_left_out(rival.cell);
+      // "N" may be a no, or the seat that is left out.
+      if (names_exceptions(rival.heading) && says_no(rival.cell))
+        return rival.cell == "0" || std::ranges::count(seats, rival.cell) == 0;
       if (seats.empty() || names_exceptions(rival.heading)) return rival.cell == "0";
       if (const auto range = range_in(rival.cell))
         return is_seat(range->first, line, seats.front()) &&
@@ -130,7 +134,7 @@ void Rivals::check(const Line& line, const Places& places, Settled settled) {
         "delete or rename the column that should not count",
         quoted(rival.cell), quoted(rival.heading), is_price(rival.column) ? "price" : "places");
     const std::optional<uint64_t> number = parse_digits(rival.cell);
-    if (!number || names_exceptions(rival.heading) ||
+    if (!number || names_exceptions(rival.heading) || names_presence(rival.heading) ||
         (rival.column != kCount && rival.column != kSeatRange)) {
       doubt_about(line, places, std::move(message));
     } else if (claims_.empty() || claims_.back().row != row || claims_.back().places != number) {

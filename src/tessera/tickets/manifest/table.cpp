@@ -128,6 +128,8 @@ Line line_of(const Header& header, const std::vector<std::string>& cells, size_t
     };
     if (is_run && !meaning && says_every_other(cells[i]) && !rival())
       line.rivals.push_back({Column::kStep, true, header.headings[i], cells[i]});
+    if (!meaning && says_left_out(cells[i]) && rival() != Column::kSeatRange)
+      line.rivals.push_back({Column::kSeatRange, true, header.headings[i], cells[i]});
     if (says_aisle_seat(cells[i]) && rival() != Column::kRun &&
         (!meaning || meaning == Column::kTier || meaning == Column::kChannel)) {
       // On all the seats of a block, it may be the block's name.

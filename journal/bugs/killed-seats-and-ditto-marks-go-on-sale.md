@@ -1,0 +1,12 @@
+# Killed seats and ditto marks went on sale
+
+An outside tester (a model) named both as leads. They had no script, and 0.3.0 has them too.
+
+**How it showed.** A seat with `Status` = `Killed`, or `For sale` = `No`, was sold. A ditto mark in the row's cell became a row of that name.
+
+**Cause.** Only headings such as `Killed` were held against a line. And a row may be punctuation, since some venues have a dash there.
+
+**Fix.** Both are refused with their line. Leaving such a seat out was rejected, since the file may mean one that is only off sale for now. A no under `Killed` now passes; it had been refused like a yes.
+`Sold`, `Held` and `Blocked` are still ignored: they are the state of some other sale.
+
+**Tests.** `manifest.Wordings.ASeatThatItsLineCallsRemovedIsRefused` and `ADittoMarkIsNoLabel`.
