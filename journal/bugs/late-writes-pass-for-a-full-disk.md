@@ -23,7 +23,7 @@ Overloaded disks of 10 MB/s then committed nothing for 2.3 to 2.7 s, against 0.8
 | Before the fix | 0.8 to 1.2 s | 41%, 45% |
 | The lesser of two small writes | 0.8, 1.0 s | 7 to 8%, 4 to 11% |
 | The second of two, often, with its debt not counted | 6.3 s | |
-| The second of two, seldom, with its debt counted | 0.8, 1.0, 1.3 s | 0.03%, 5% |
+| Now | 0.8, 1.0, 1.3 s | 0.03%, 5% |
 
 **Rejected.**
 
@@ -36,7 +36,9 @@ Overloaded disks of 10 MB/s then committed nothing for 2.3 to 2.7 s, against 0.8
 **Cost.** While large writes take over 25 ms, one commit now and then waits for two more small writes. A quick disk gets none.
 
 **Limit.** The log writes at most 4 MiB at once, so it takes about 20 MB/s at 120 ms a write. The test first offered just that, and failed in 1 run of 10 with its backlog at 16 MB.
-Behind such a throttle, gaps still pass 500 ms. Writes that were late at random still cost calls, which [a later fix](hiccups-pass-for-a-full-disk.md) mended. The five groups were not timed again beside a real writer.
+Behind such a throttle, gaps still pass 500 ms. Writes that take 100 ms at random still cost some calls, and so does a disk that begins to answer late during a checkpoint.
+A log that is over half full still rests during a long checkpoint, also if that is slow for latency alone. The five groups were not timed again beside a real writer.
 
 **Tests.** `slow_disk.a_disk_that_only_answers_late_sheds_nothing`, `DiskPaces.WritesThatOnlyAnswerLateLetTheBacklogGrow` and `ItsOwnCheckpointMakesNoDiskPassForALateOne`.
-One more asserts what is left. `AThrottleThatChargesTheNextWriteIsExpectedToPassForAQuickDisk` follows a trace of a real replica, where 4 MiB returned in 1 ms and the next small write took 407 ms.
+Two more assert what is left. `AThrottleThatChargesTheNextWriteIsExpectedToPassForAQuickDisk` follows a trace of a real replica, where 4 MiB returned in 1 ms and the next small write took 407 ms.
+`WritesThatAreLateAtRandomAreExpectedToPassForAFullDisk` shows late writes that cut the backlog after a lucky small one. The small writes take the disk's time too, but the cuts shed far more. [An attempt to mend them](hiccups-pass-for-a-full-disk.md) was undone.

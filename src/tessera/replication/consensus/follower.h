@@ -35,8 +35,6 @@ class Follower {
   [[nodiscard]] Duration wait() const {
     return window_.empty() ? 0us : parts_.context.now - window_.front()->times.named;
   }
-  // Whether that entry has them, and so waits only for room in the log.
-  [[nodiscard]] bool lacks_room() const { return !window_.empty() && window_.front()->has_cores(); }
   // The first entry that it could take.
   [[nodiscard]] Index wanted() const { return (window_.empty() ? plausible() : received()) + 1; }
   // Where the leader should send from again, or zero. Each request is given out once.

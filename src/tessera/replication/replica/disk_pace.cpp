@@ -6,8 +6,6 @@ namespace {
 // Where the disk is slow to answer, the backlog may take this many times as long as a small write
 // and its sync, so that the disk mostly writes.
 constexpr int kLatenciesPerBacklog = 4;
-// There a few writes in a row are also long by chance, but seldom for this many times as long.
-constexpr int kLatenciesPerSpell = 24;
 // A sound disk has written a checkpoint by then, however heavy the load.
 constexpr Duration kLongCheckpoint = 1s;
 // Each follower begins a checkpoint of its own within this time, and so shows if its disk is any
@@ -32,24 +30,6 @@ void DiskPace::rest(Duration wrote_for, uint64_t used_bytes) {
   const double times = (used - 0.5) / std::max(15.0 / 16 - used, 0.01);
   const auto time = std::chrono::duration_cast<Duration>(wrote_for * times);
   rests_until_ = std::min(std::max(rests_until_, context_.now) + time, context_.now + kLongestRest);
-}
-
-// A short write is mostly latency, and a long one may have met a hiccup. So each shows only how
-// quick the disk is at least, until a spell of long ones shows that it is full.
-void DiskPace::learn(uint64_t bytes, Duration wrote_for, Duration latency, Duration sync_time) {
-  const Duration backlog = std::max(kBacklog, kLatenciesPerBacklog * (latency + sync_time));
-  const uint64_t shown = std::max<uint64_t>(bytes * backlog / wrote_for, kLeastBacklogBytes);
-  const uint64_t before = backlog_bytes_.value_or(0);
-  // A throttle lets a write through at any speed, and makes the next ones pay for it.
-  backlog_bytes_ = std::max(before, has_been_full_ ? std::min(shown, before + bytes) : shown);
-  if (wrote_for < std::max(LogUsage::kShortWrite, 3 * latency)) {
-    spell_ = {};
-    return;
-  }
-  spell_ = {spell_.writes + 1, spell_.time + wrote_for, std::max(spell_.backlog_bytes, shown)};
-  if (spell_.writes < 2 || spell_.time < kLatenciesPerSpell * latency) return;
-  backlog_bytes_ = std::exchange(spell_, {}).backlog_bytes;
-  has_been_full_ = true;
 }
 
 // A follower's disk is quick enough if its log takes all that it is sent, however long a sync is.
@@ -93,13 +73,16 @@ void DiskPace::poll(const LogUsage& usage, Duration checkpoint_for) {
   if (const Duration wrote_for = usage.writing_time - before.writing_time; wrote_for > 0us) {
     // One slow sync is only a hiccup.
     const Duration sync_time = std::min(usage.last_sync_time, before.last_sync_time);
-    learn(usage.written_bytes - before.written_bytes, wrote_for, latency, sync_time);
+    const Duration backlog = std::max(kBacklog, kLatenciesPerBacklog * (latency + sync_time));
+    const uint64_t bytes = usage.written_bytes - before.written_bytes;
+    // A short write is mostly latency, so it shows only how quick the disk is at least.
+    const bool is_short = wrote_for < std::max(LogUsage::kShortWrite, 3 * latency);
+    const uint64_t least = is_short ? backlog_bytes_ : kLeastBacklogBytes;
+    backlog_bytes_ = std::max<uint64_t>(bytes * backlog / wrote_for, least);
     wrote_at_ = context_.now;
-    // While the disk takes all of the log, something else delays the checkpoint. No rest helps.
-    if (checkpoint_for > kLongCheckpoint && filled_at_ > context_.now - checkpoint_for - kHoldLasts)
-      rest(wrote_for, usage.used_bytes);
+    if (checkpoint_for > kLongCheckpoint) rest(wrote_for, usage.used_bytes);
   }
-  if (room_in_backlog(usage) == 0) filled_at_ = context_.now;
+  if (usage.unwritten_bytes >= backlog_bytes_) filled_at_ = context_.now;
   if (checkpoint_for == 0us) rests_until_ = Instant::min();
   if (rests_until_ > context_.now) context_.wake_at(rests_until_);
   // A leader whose disk alone is slow lets the others run ahead, and then hands over. During its
@@ -113,14 +96,10 @@ void DiskPace::poll(const LogUsage& usage, Duration checkpoint_for) {
                            context_.now < wrote_at_ + kLongestWrite;
 }
 
-uint64_t DiskPace::room_in_backlog(const LogUsage& usage) const {
-  if (!backlog_bytes_) return UINT64_MAX;
-  return *backlog_bytes_ - std::min(*backlog_bytes_, usage.unwritten_bytes);
-}
-
 uint64_t DiskPace::room(const LogUsage& usage) const {
   if (!in_force_) return UINT64_MAX;
-  return context_.now < rests_until_ ? 0 : room_in_backlog(usage);
+  if (context_.now < rests_until_) return 0;
+  return backlog_bytes_ - std::min(backlog_bytes_, usage.unwritten_bytes);
 }
 
 }  // namespace tessera::replica

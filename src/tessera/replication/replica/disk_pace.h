@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "tessera/replication/peers/roster.h"
 #include "tessera/replication/ports/log.h"
 
@@ -28,25 +26,14 @@ class DiskPace {
   [[nodiscard]] uint64_t room(const LogUsage& usage) const;
 
  private:
-  // Long writes in a row.
-  struct Spell {
-    int writes = 0;
-    Duration time{};
-    uint64_t backlog_bytes = 0;  // What the quickest of them would allow.
-  };
-
-  void learn(uint64_t bytes, Duration wrote_for, Duration latency, Duration sync_time);
   void rest(Duration wrote_for, uint64_t used_bytes);
-  [[nodiscard]] uint64_t room_in_backlog(const LogUsage& usage) const;
   [[nodiscard]] bool others_are_quick();
   [[nodiscard]] bool others_are_idle();
 
   peers::Context& context_;
   const peers::Roster& roster_;
   LogUsage seen_;
-  std::optional<uint64_t> backlog_bytes_;  // Unknown until a write has been timed.
-  Spell spell_;
-  bool has_been_full_ = false;
+  uint64_t backlog_bytes_ = UINT64_MAX;
   Duration latency_alone_{};  // Of a write, when there last was no checkpoint.
   bool in_force_ = true;
   Instant rests_until_ = Instant::min();

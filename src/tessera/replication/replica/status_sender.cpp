@@ -34,9 +34,8 @@ wire::Status StatusSender::status() const {
     return static_cast<uint32_t>(std::min<int64_t>(wait.count(), UINT32_MAX));
   };
   // A repair now and then is no queue.
-  const bool queued = follower != nullptr && (from_.repair.starved() ||
-                                              (context_.at_disks_pace && follower->lacks_room()));
-  const Duration to_append = queued ? follower->wait() : 0us;
+  const bool queued = from_.repair.starved() || context_.at_disks_pace;
+  const Duration to_append = follower != nullptr && queued ? follower->wait() : 0us;
   return {.serial = sent_.serial + 1,
           .clock = context_.wall_clock,
           .members_since = context_.membership.since,
