@@ -1,4 +1,4 @@
-# `replace` took the address of a freed spare for a repeat
+# `replace` took the address of a freed spare for a repeat (open)
 
 An outside tester (a model) found it, with the script `operator-3-replace-to-an-earlier-spare`. 0.3.0 has it too. Nothing is lost.
 
@@ -6,10 +6,10 @@ An outside tester (a model) found it, with the script `operator-3-replace-to-an-
 
 **Cause.** The members still had the spare as the place's latest address, because a move of data changes only the cluster files. `replace` goes by that record to be safe to repeat.
 
-**Fix.** A leader already recorded a voter's return to an address that it had left. It now records any address other than that of the last `replace`, if the voter and the leader's file agree on it.
-The spare does not count as left, since a replica that rejoined there would then get no vote.
-We rejected comparing the voter's name in `replace` itself. Hosts may spell an address differently, and a repeat would then take the new machine's vote.
+**Attempt.** In ee130897 a leader recorded any address other than that of the last `replace`, if the voter and the leader's file agreed on it. That mended the script.
+But a tester (a model) gave `replace` one spelling of an address and the hosts another (script `calloff-2`). The leader took that for a move, and a repeat of `replace` then took the new machine's vote.
+That is worse than the bug, so we undid it. Names alone cannot tell the two cases apart: a fix must record which voter a `replace` brought in.
 
-**Cost.** One entry after such a move. A place that was never replaced logs nothing.
+**What to do.** Steps 2 and 3 of the runbook end it: stop the old machine, and give every host the new file.
 
-**Test.** `scenarios.moving_back.a_spare_that_a_move_has_freed_replaces_the_same_place_again`.
+**Test.** `scenarios.moving_back.a_spare_that_a_move_has_freed_replaces_the_same_place_again` is expected to fail.

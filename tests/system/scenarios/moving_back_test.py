@@ -5,7 +5,7 @@ import shutil
 import scenario
 from machines import Machine, bring_up, sell, selling
 from rig import Cluster, ip_of, port_of
-from scenario import PATIENCE_S, eventually, promise, within
+from scenario import PATIENCE_S, eventually, known_issue, promise, within
 
 
 def replaced(places):
@@ -51,6 +51,7 @@ def test_a_minority_that_rejoins_at_its_first_address_is_told_to_replace():
     assert first in cluster.file.read_text()
 
 
+@known_issue
 def test_a_spare_that_a_move_has_freed_replaces_the_same_place_again():
     cluster, (a, b, c) = selling(3)
 
@@ -71,9 +72,10 @@ def test_a_spare_that_a_move_has_freed_replaces_the_same_place_again():
     bring_up(moved)
     sell(cluster)
     second = replace_by("spare-again")
-    promise(within(PATIENCE_S, lambda: not moved.is_ready()), "the replaced machine keeps its vote")
+    promise(within(5, lambda: not moved.is_ready()), "the replaced machine keeps its vote")
     moved.stop()
-    bring_up(second)  # Its peers still have the earlier file.
+    second.start()  # Its peers still have the earlier file.
+    promise(within(10, second.is_ready), "the new machine does not join")
 
 
 scenario.main()

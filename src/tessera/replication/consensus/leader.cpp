@@ -237,24 +237,20 @@ void Leader::admit_learners() {
   }
 }
 
-// For a voter that has left the address of its last `replace`. Hosts would otherwise go on taking
-// an earlier name for the sign of an old cluster file, and a `replace` to that address for a
-// repeat. No vote changes.
-void Leader::record_moves() {
+// Hosts would otherwise go on taking that name for the sign of an old cluster file. No vote
+// changes.
+void Leader::record_moves_back() {
   const peers::Context& context = parts_.context;
   const peers::Roster& roster = parts_.roster;
   for (ReplicaId id = 0; id < context.size(); ++id) {
-    const Member& recorded = context.membership.members[id];
-    if (recorded.moved_to.empty() || !roster.votes(id) ||
-        tag_of(recorded.moved_to) == roster[id].header.name || !roster.alive(id) ||
-        !takes_entries() || context.solid < std::max(no_op_, context.membership.since)) {
+    if (!roster.moved_back(id) || !roster.alive(id) || !takes_entries() ||
+        context.solid < std::max(no_op_, context.membership.since)) {
       continue;
     }
     std::string name = roster.listed_name(id);
     if (tag_of(name) != roster[id].header.name || name.size() > Member::kMaxNameBytes) continue;
-    Member member = roster.moved_back(id) ? recorded.moved({}, std::move(name))
-                                          : Member{{}, std::move(name), recorded.left};
-    member.incarnation = recorded.incarnation;
+    Member member = context.membership.members[id].moved({}, std::move(name));
+    member.incarnation = roster[id].header.incarnation;
     set_member(id, std::move(member));
   }
 }
@@ -497,7 +493,7 @@ const char* Leader::poll() {
   seek_the_time();
   poll_replacement();
   admit_learners();
-  record_moves();
+  record_moves_back();
   if (parts_.context.format < parts_.context.pledged && takes_entries()) switch_format();
   offer_footholds();
   streams_.poll();

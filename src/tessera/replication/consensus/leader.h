@@ -57,7 +57,7 @@ class Leader {
   void set_member(ReplicaId id, Member member);
   void poll_replacement();
   void admit_learners();
-  void record_moves();
+  void record_moves_back();
   void switch_format();
   [[nodiscard]] ReplicaId best_heir() const;
   [[nodiscard]] Duration heirs_time(Duration quorum_took) const;
