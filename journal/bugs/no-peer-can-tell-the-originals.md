@@ -24,8 +24,11 @@ One rule in `vouch` replaced two proofs, a field in the answers and a new wait.
 | Have copies ask peers of 0.3.0 to record their line | It covers only the first form, and those would then write what 0.2.0 takes for damage |
 | Let `vacate` on the copy say whether it has run | That is only a warning, and the copy may be gone |
 
-**Cost.** A harmless call-off takes `--accept-loss` too. So do data and a mark that move together on their own disks after `vacate`, which 0.3.0 allowed. The flag also takes a short log, but `vouch` reports that first.
+**Cost.** A harmless call-off takes `--accept-loss` too. So do data and a mark that move together on their own disks after `vacate`, which 0.3.0 allowed. So does a copy under the same marks that already had the original's path at `vacate`, or whose original was gone by then (`calloff-5`).
 
-**What is left.** An original that was never vacated, has lost its mark or is copied anew looks like any moved copy. To vouch for it after its copy has run is to vouch for an old disk, which only a peer can expose.
+**Two holes in the new rule.** The flag that every call-off needs also took a short log without a word (`calloff-3`). Now `vouch` refuses that once, stores the reason, and takes the log only at a repeat.
+And originals that had set their files aside needed no flag, since the vacated mark was of a later life (`calloff-4`). The recorded birth now decides there.
+
+**What is left.** An original that was never vacated, has lost its mark, gets other `--marks` or is copied anew looks like any moved copy. To vouch for it after its copy has run is to vouch for an old disk, which only a peer can expose.
 
 **Tests.** All of `scenarios.called_off`, and `scenarios.previous_hosts.originals_that_no_peer_would_tell_of_their_copies_get_no_plain_vouch`.

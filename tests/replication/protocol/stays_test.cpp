@@ -143,6 +143,16 @@ TEST_F(Stays, AVouchThatOverrulesASuccessorHeedsAVoterThatHasOnlyAnswered) {
   EXPECT_EQ(probation.awaited(), only(3));
 }
 
+TEST_F(Stays, AVouchAlsoOverrulesASuccessorThatBeganNoLine) {
+  log.save_stays({{0, Incarnation::kFounder, 40}});
+  consensus::Stays stays(parts, Proof::kVouched);
+  for (const ReplicaId id : {1, 2}) EXPECT_FALSE(stays.on_answer(id, answer_of(id)));
+  EXPECT_TRUE(stays.confirmed());
+  EXPECT_TRUE(stays.overrules());
+  stays.on_caught_up();
+  EXPECT_FALSE(stays.overrules());
+}
+
 TEST_F(Stays, MovedFilesMayOverruleASuccessorThatNoPeerRecordedBeforeThePledge) {
   for (const Proof proof : {Proof::kMoved, Proof::kMovedWithoutVouch}) {
     const consensus::Stays stays(parts, proof);

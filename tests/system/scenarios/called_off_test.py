@@ -1,6 +1,7 @@
 """A vouch for the files that `vacate` left, which cannot show whether their copies have sold."""
 
 import shutil
+import signal
 
 import scenario
 from machines import bring_up, hold, sell, selling, start, stop
@@ -81,6 +82,33 @@ def test_originals_with_new_marks_wait_for_the_peer_that_tells_them():
     promise_that_they_say("it waits for replica 0: it is a copy")
     a.start()
     promise_that_they_say("its files were left behind")
+
+
+def test_the_loss_of_a_call_off_is_not_that_of_a_short_log():
+    cluster, (original,) = selling(1)
+    stop(original)
+    earlier = shutil.copytree(original.data / "segments", original.home / "earlier")
+    bring_up(original)
+    sell(cluster)
+    stop(original)
+    original("vacate")
+    shutil.copytree(earlier, original.data / "segments", dirs_exist_ok=True)
+    done = original("vouch", "--yes", "--accept-loss", check=False)
+    promise("damaged or incomplete" in done.stderr, f"it says: {done.stdout}{done.stderr}")
+    original("vouch", "--yes", "--accept-loss")
+    bring_up(original)
+
+
+def test_originals_that_had_set_their_files_aside_are_refused_too():
+    cluster, (_, _, c) = selling(3)
+    cluster.stop(how=signal.SIGTERM)  # A kill could tear its last write.
+    shutil.rmtree(c.marks)
+    c.start()
+    eventually(lambda: c.log().count("serving") == 2, "its start")
+    c.stop()
+    assert any((c.data / "set-aside").iterdir())
+    c("vacate")
+    promise_a_refusal(c)
 
 
 def test_a_copy_on_another_disk_of_the_same_host_calls_nothing_off():

@@ -144,8 +144,9 @@ void Mark::vacate(Disk& disk, const Path& file, std::optional<Birth> data) {
   out->sync();
 }
 
-std::optional<bool> Mark::was_vacated_with(std::optional<Birth> data) const {
-  const std::optional<Birth> left = data_left(*file_, block_bytes_);
+std::optional<bool> Mark::was_vacated_with(Disk& disk, const Path& file,
+                                           std::optional<Birth> data) {
+  const std::optional<Birth> left = data_left(*disk.open(file), disk.block_bytes());
   return left && data ? std::optional(same_file(*left, *data)) : std::nullopt;
 }
 

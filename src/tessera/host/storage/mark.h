@@ -29,6 +29,9 @@ class Mark {
   static void vacate(Disk& disk, const Path& file, std::optional<Birth> data);
   // Whether the file exists and says so, whichever life it is of.
   static bool was_vacated(Disk& disk, const Path& file);
+  // Whether that is the data which the replica left. Empty if either is not known.
+  static std::optional<bool> was_vacated_with(Disk& disk, const Path& file,
+                                              std::optional<Birth> data);
 
   // Includes the carried frame.
   [[nodiscard]] LogEnd end() const;
@@ -39,8 +42,6 @@ class Mark {
   // A vacated mark counts as a copy too: it may be older than the replica's last word.
   [[nodiscard]] bool is_copy() const { return origin() != Origin::kOriginal; }
   [[nodiscard]] bool is_vacated() const { return origin() == Origin::kVacated; }
-  // Whether that is the data which the replica left. Empty if either is not known.
-  [[nodiscard]] std::optional<bool> was_vacated_with(std::optional<Birth> data) const;
   // Atomically replaces that file with an original that says the same.
   void write_anew(Disk& disk, const Path& file) const { write(disk, file, slot_, carried_); }
   // Writes and syncs. The log must already be synced as far as `synced`. `next` is nothing, or the

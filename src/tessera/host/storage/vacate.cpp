@@ -122,7 +122,7 @@ Proof proof_of_vouch(Disk& disk, const DirectoryOptions& options, const Identity
     if (!mark) continue;
     const bool only_changed_folders =
         mark->is_vacated() && file.parent_path() != options.marks_folder &&
-        !mark->was_vacated_with(birth_of(disk, options.folder)).value_or(false);
+        !Mark::was_vacated_with(disk, file, birth_of(disk, options.folder)).value_or(false);
     if (mark->is_copy() && !only_changed_folders) continue;
     if (ran_here_last(disk, options, *mark, life, segments, end)) return Proof::kVouched;
   }
@@ -132,10 +132,12 @@ Proof proof_of_vouch(Disk& disk, const DirectoryOptions& options, const Identity
 bool calls_a_move_off(Disk& disk, const DirectoryOptions& options, const Identity& identity,
                       const Path& segments, const LogEnd& end) {
   const Checksum life = life_of(identity);
-  const auto mark = Mark::open(disk, mark_file(options.marks_folder, options.owner), life);
-  return mark && mark->is_vacated() &&
-         mark->was_vacated_with(birth_of(disk, options.folder)).value_or(true) &&
-         ran_here_last(disk, options, *mark, life, segments, end);
+  const Path file = mark_file(options.marks_folder, options.owner);
+  if (!Mark::was_vacated(disk, file)) return false;
+  const auto same_files = Mark::was_vacated_with(disk, file, birth_of(disk, options.folder));
+  const auto mark = Mark::open(disk, file, life);
+  if (!mark) return same_files.value_or(false);  // That life may have been set aside.
+  return same_files.value_or(true) && ran_here_last(disk, options, *mark, life, segments, end);
 }
 
 }  // namespace tessera::storage

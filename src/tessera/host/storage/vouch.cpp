@@ -171,7 +171,7 @@ bool parted_while_idle(Disk& disk, const DirectoryOptions& options, const Life& 
 // Throws Refusal unless a start would vote with these files, and nothing shows that they once held
 // more. Leaves `life.found` as that start will find it.
 void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& readers, Life& life,
-           ShortLog short_log) {
+           ShortLog short_log, bool calls_off) {
   if (short_log == ShortLog::kRefuse && was_succeeded(life)) {
     throw Refusal(
         "a move left these files behind, and the copy that took their place may have sold since. "
@@ -230,6 +230,14 @@ void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& read
                     "is no majority without this one, --accept-loss gives up whatever it lacks",
                     lack));
   }
+  // Every call-off accepts a loss, but not one that the operator has yet to hear of.
+  if (!lack.empty() && calls_off && !disk.exists(life.folder / kLack)) {
+    replace_file(disk, life.folder / kLack, Magic::kLack, bytes_of(lack));
+    throw Refusal(
+        fmt::format("its log is damaged or incomplete: {}. Take the files of a whole copy, or "
+                    "vouch for other replicas. To give up what it lacks too, repeat this command",
+                    lack));
+  }
 
   const std::string problem = readers.try_start(life.folder / kState, [&](const auto& visit) {
     return read_log(disk, folder, id, {}, visit).problem;
@@ -286,10 +294,11 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
   const auto mark_lock = lock_mark(disk, options);
   if (identity->stage == Stage::kClearing) finish_clearing(disk, folder, identity->incarnation);
   Life life = voting_life(disk, folder, *identity, readers);
-  check(disk, options, readers, life, short_log);
+  const bool calls_off =
+      calls_a_move_off(disk, options, life.identity, life.folder / kSegments, life.found.end);
+  check(disk, options, readers, life, short_log, calls_off);
   // They hold the same bytes whether or not a copy has sold, and no peer need know of that.
-  if (short_log == ShortLog::kRefuse &&
-      calls_a_move_off(disk, options, life.identity, life.folder / kSegments, life.found.end)) {
+  if (short_log == ShortLog::kRefuse && calls_off) {
     throw Refusal(
         "these files were vacated here, and nothing shows whether a copy of them has sold since. "
         "If a copy has been ready, move it back instead. If none has, or it is lost, add "

@@ -74,7 +74,8 @@ void Stays::on_caught_up() {
 
 bool Stays::was_succeeded() const {
   const wire::Stay stay = own();
-  return stay.line() != 0 && std::ranges::count(parts_.log.stays(), stay.deed()) == 0;
+  return stay.is_hearsay() ||
+         (stay.line() != 0 && std::ranges::count(parts_.log.stays(), stay.deed()) == 0);
 }
 
 bool Stays::is_left_behind(const wire::Stay& stay) const {

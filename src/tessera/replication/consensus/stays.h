@@ -78,7 +78,7 @@ class Stays {
   [[nodiscard]] bool asks_first() const { return vouched_ || moved_; }
   [[nodiscard]] bool is_own(const wire::Stay& stay) const;
   [[nodiscard]] wire::Stay own() const;
-  // Whether other files have begun a line for its place since these last caught up.
+  // Whether other files have taken its place since these last caught up.
   [[nodiscard]] bool was_succeeded() const;
   [[nodiscard]] std::vector<wire::Stay> to_tell() const;
   [[nodiscard]] wire::StayAsk question(ReplicaSet pass_to) const;
