@@ -29,6 +29,6 @@ One rule in `vouch` replaced two proofs, a field in the answers and a new wait.
 **Two holes in the new rule.** The flag that every call-off needs also took a short log without a word (`calloff-3`). Now `vouch` refuses that once, stores the reason, and takes the log only at a repeat.
 And originals that had set their files aside needed no flag, since the vacated mark was of a later life (`calloff-4`). The recorded birth now decides there.
 
-**What is left.** An original that was never vacated, has lost its mark, gets other `--marks` or is copied anew looks like any moved copy. To vouch for it after its copy has run is to vouch for an old disk, which only a peer can expose.
+**What is left.** An original that was never vacated, has lost its mark, gets other `--marks` or is copied anew looks like any moved copy. To vouch for it after its copy has run is to vouch for an old disk, which only a peer can expose. `originals_with_new_marks_are_refused_if_no_peer_has_stayed` is expected to fail.
 
 **Tests.** All of `scenarios.called_off`, and `scenarios.previous_hosts.originals_that_no_peer_would_tell_of_their_copies_get_no_plain_vouch`.

@@ -6,7 +6,7 @@ import signal
 import scenario
 from machines import bring_up, hold, sell, selling, start, stop
 from rig import tessera
-from scenario import eventually, promise
+from scenario import eventually, known_issue, promise
 
 
 def sell_on_copies(cluster, originals, *flags, beside=()):
@@ -82,6 +82,15 @@ def test_originals_with_new_marks_wait_for_the_peer_that_tells_them():
     promise_that_they_say("it waits for replica 0: it is a copy")
     a.start()
     promise_that_they_say("its files were left behind")
+
+
+@known_issue
+def test_originals_with_new_marks_are_refused_if_no_peer_has_stayed():
+    cluster, (original,) = selling(1)
+    stop(original)
+    sell_on_copies(cluster, [original])
+    original.marks = original.home / "other-marks"
+    promise_a_refusal(original)
 
 
 def test_the_loss_of_a_call_off_is_not_that_of_a_short_log():
