@@ -25,6 +25,7 @@ A write of under 25 ms can now only raise the estimate.
 A log that is held back passes its entries on in bursts, which take an equal disk tens of milliseconds. So if its backlog has been full for 2 s, and a quorum of followers has synced every write within 12.5 ms, the leader now lets them run ahead. It left after 2.3 to 2.7 s in four runs.
 We had feared that a volume with a bucket of tokens would look idle, and pass the lead round an overloaded group. But there every replica is in a checkpoint nearly all the time.
 Eight runs of 35 s had no hand-over, on shared disks and on buckets of 0.1 and 1 s, at 40 to 72% of their rate. Nor had eight with a rule that did not ask for the full backlog, at 96 to 400%.
+All those runs had [a rule for the backlog](hiccups-pass-for-a-full-disk.md) that was later undone. Without it the leader left after 2.5 to 2.8 s in four runs, and ten runs on five kinds of overloaded disk had no election.
 
 **Still open.** Followers whose syncs take longer than that never look idle, so there the leader stays as before. A slow sync and a slow disk look alike in a status.
 
