@@ -2,7 +2,7 @@
 
 An outside tester (a model) named both as leads. They had no script, and 0.3.0 has them too.
 
-**How it showed.** A seat with `Status` = `Killed`, or `For sale` = `No`, was sold. A ditto mark in the row's cell became a row of that name.
+**How it showed.** A seat with `Status` = `Killed`, or a no under `For sale`, `Available` or `Active`, was sold. A ditto mark in the row's cell became a row of that name.
 
 **Cause.** Only headings such as `Killed` were held against a line. And a row may be punctuation, since some venues have a dash there.
 

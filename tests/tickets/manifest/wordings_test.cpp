@@ -152,6 +152,8 @@ TEST(Wordings, ASeatThatItsLineCallsRemovedIsRefused) {
                                             {"Note", ",not for sale"},
                                             {"For sale", "Yes,No"},
                                             {"Sellable", "1,0"},
+                                            {"Available", "Yes,No"},
+                                            {"IsActive", "1,0"},
                                             {"Is removed", "N,Y"},
                                             {"Killed", "FALSE,TRUE"}}) {
     const Labels both = absl::StrSplit(cells, ',');
@@ -159,6 +161,20 @@ TEST(Wordings, ASeatThatItsLineCallsRemovedIsRefused) {
     EXPECT_EQ(runs_of(singles(heading, {both[0], both[0]})), "1 2") << heading;
   }
   EXPECT_SAYS(run_with("Except\nS,A,K,P,N"), "does not agree");
+}
+
+TEST(Wordings, OtherWordsForAStepAreHeldAgainstTheRun) {
+  for (const std::string heading : {"Stride", "Incr.", "Count by"}) {
+    EXPECT_SAYS(run_with(heading + "\nS,A,1,7,2"), "does not agree");
+    EXPECT_EQ(runs_of(run_with(heading + "\nS,A,1,3,1")), "1 2 3") << heading;
+  }
+}
+
+// A known issue.
+TEST(Wordings, ColumnsInUnknownWordsAreExpectedToBeIgnored) {
+  EXPECT_EQ(runs_of(singles("Stairs after", {"", "Y", ""})), "1 2 3");
+  EXPECT_EQ(runs_of(singles("Status", {"Open", "Blocked", "Open"})), "1 2 3");
+  EXPECT_EQ(runs_of(run_with("Pas\nS,A,1,3,2")), "1 2 3");
 }
 
 TEST(Wordings, ADittoMarkIsNoLabel) {

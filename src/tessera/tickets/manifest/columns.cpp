@@ -193,9 +193,9 @@ std::optional<Column> guess_at(std::string_view text) {
   if (rest == "max" && says("seat")) return says("seats") ? kCount : kLastSeat;
   if (among("of total totalof count qty quantity", rest) && says("seat")) return kCount;
   if (among("total places tickets", rest) || names_a_size(key)) return kCount;
-  if (among("oddeven evenodd oddoreven side step interval", rest) || says("numbering") ||
-      names_a_way_to_count(words_in_heading(text)) || has_any(words, "increment") ||
-      (has_any(words, "step") && !has_any(words, kOfStairs)))
+  if (among("oddeven evenodd oddoreven side step interval stride incr countby", rest) ||
+      says("numbering") || names_a_way_to_count(words_in_heading(text)) ||
+      has_any(words, "increment") || (has_any(words, "step") && !has_any(words, kOfStairs)))
     return kStep;
   if (names_exceptions(text) || names_presence(text)) return kSeatRange;
   if (among("lastrow torow rowto endrow rowend rowthru", rest)) return kRow;
@@ -312,7 +312,9 @@ bool names_exceptions(std::string_view heading) {
 }
 
 bool names_presence(std::string_view heading) {
-  return among("forsale isforsale sellable issellable saleable exists", letters_of(heading));
+  return among(
+      "forsale isforsale sellable issellable saleable exists available isavailable active isactive",
+      letters_of(heading));
 }
 
 bool says_left_out(std::string_view cell) {
