@@ -7,7 +7,7 @@ from pathlib import Path
 
 import scenario
 from machines import all_ready, bring_up, get_ready, hold, sell, selling, start, stop
-from scenario import PATIENCE_S, eventually, promise, within
+from scenario import PATIENCE_S, eventually, known_issue, promise, within
 
 LEFT_BEHIND = "its files were left behind"
 
@@ -72,6 +72,21 @@ def test_copies_that_met_their_peers_in_turn_leave_no_trace():
     call_off(copies, (c, d, e))
     sell(cluster)
     promise_that_it_joins(b, (c, d, e))
+
+
+@known_issue
+def test_a_peer_of_copies_that_were_ready_returns_to_originals_that_did_not_wait_for_it():
+    cluster, (a, b, c, d, e) = selling()
+    stop(a, b, c, d, e)
+    copies = move(c, d, e)
+    bring_up(a, b, *copies)
+    stop(a, b, *copies)
+    call_off(copies, (c, d, e))
+    sell(cluster)
+    b.start()
+    signs = "its proof is stale", "stopped answering"
+    promise(not within(PATIENCE_S / 4, lambda: any(
+        sign in original.log() for sign in signs for original in (c, d, e))), "the group stopped")
 
 
 def call_off_too_late(new_disks=False):
