@@ -9,4 +9,7 @@ An outside tester (a model) named both as leads. They had no script, and 0.3.0 h
 **Fix.** Both are refused with their line. Leaving such a seat out was rejected, since the file may mean one that is only off sale for now. A no under `Killed` now passes; it had been refused like a yes.
 `Sold`, `Held` and `Blocked` are still ignored: they are the state of some other sale.
 
-**Tests.** `manifest.Wordings.ASeatThatItsLineCallsRemovedIsRefused` and `ADittoMarkIsNoLabel`.
+**What the fix broke.** Another tester (a model) found two regressions, with the scripts `last-3-no-seat-on-a-standing-pool-or-wheelchair-space-is-now-refused` and `last-4-a-seat-left-out-as-n-or-f-now-goes-on-sale`.
+`No seat` on a pool, `Armrest` = `Removed` and house seats that were `Not for sale` were refused. Each now counts only where it can mean that the places are gone. And `Except` = `f` was read as a no, which it no longer is if a seat's label ends in it.
+
+**Tests.** `manifest.Wordings.ASeatThatItsLineCallsRemovedIsRefused`, `ARemarkThatTakesNothingOffSalePasses` and `ADittoMarkIsNoLabel`.

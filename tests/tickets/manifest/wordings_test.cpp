@@ -1,4 +1,6 @@
 // Other words for what a column says of the seats.
+#include <absl/strings/str_replace.h>
+
 #include "loading.h"
 
 namespace tessera::manifest {
@@ -131,6 +133,27 @@ TEST(Wordings, ATierCalledAislePartsSeatsInDoubt) {
             "1 2|3 4|5 6");
 }
 
+TEST(Wordings, ATierCalledAisleKeepsThePairAtABlocksEnd) {
+  const auto row = [](const std::string& lines) {
+    return "Section,Row,Seat,Tier,Run\nS,A," + absl::StrReplaceAll(lines, {{" ", "\nS,A,"}});
+  };
+  EXPECT_EQ(runs_of(row("1,Wall,a 2,Aisle,a 3,Aisle,a 4,Aisle,b 5,Aisle,b 6,Wall,b")),
+            "1|2 3|4 5|6");
+  EXPECT_EQ(runs_of(row("1,Wall, 2,Aisle, 3,Aisle, 11,Aisle, 12,Aisle, 13,Wall,")),
+            "1|2 3|11 12|13");
+  EXPECT_EQ(runs_of(row("1,Aisle, 2,Aisle, 5,Aisle, 6,Aisle, 3,Wall, 4,Wall,")), "1 2|5 6|3 4");
+  EXPECT_EQ(runs_of(row("4,Wall, 2,Aisle, 1,Aisle, 3,Wall,")), "4|2|1|3");
+  EXPECT_EQ(runs_of(row("1,Wall, 2,Aisle, 3,Aisle, 4,Wall,")), "1|2|3|4");
+}
+
+TEST(Wordings, AMeasureDescribesAnAisle) {
+  for (const char* cell :
+       {"\"1,2 m\"", "3 ft 6 in", R"("3'6""")", "90-120 cm", "\"1,250.00\"", "\"1.250,00\""})
+    EXPECT_EQ(problems(run_with("Aisle width\nS,A,1,8,") += cell), "") << cell;
+  for (const char* cell : {"\"4L,4M\"", "\"1,4,5\"", "1.4.5"})
+    EXPECT_SAYS(run_with("Aisle width\nS,A,1,8,") += cell, "does not agree");
+}
+
 TEST(Wordings, AListOfSeatsDescribesNoAisle) {
   for (const std::string heading : {"Near aisle", "Aisle premium", "Aisle access"}) {
     for (const char* cell : {"\"1, 4, 5, 8\"", "\"4,5\"", "4/5", "D & E"})
@@ -160,7 +183,17 @@ TEST(Wordings, ASeatThatItsLineCallsRemovedIsRefused) {
     EXPECT_EQ(problems(singles(heading, both)).substr(0, 7), "line 3:") << heading;
     EXPECT_EQ(runs_of(singles(heading, {both[0], both[0]})), "1 2") << heading;
   }
-  EXPECT_SAYS(run_with("Except\nS,A,K,P,N"), "does not agree");
+  for (const char* line : {"K,P,N", "A,P,f", "1A,1P,N"})
+    EXPECT_SAYS(run_with("Except\nS,A,") += line, "does not agree");
+}
+
+TEST(Wordings, ARemarkThatTakesNothingOffSalePasses) {
+  EXPECT_EQ(problems("Section,Capacity,Seating\nFloor,200,No seat"), "");
+  EXPECT_EQ(problems(singles("Armrest", {"Fixed", "Removed"})), "");
+  EXPECT_EQ(problems(singles("Channel,Notes", {"accessible,No seat", "house,Not for sale"})), "");
+  EXPECT_SAYS(singles("Notes", {"", "Removed"}), "does not agree");
+  EXPECT_SAYS(singles("Notes", {"", "No seat"}), "does not agree");
+  EXPECT_SAYS(singles("Channel,Notes", {"house,Killed"}), "does not agree");
 }
 
 TEST(Wordings, OtherWordsForAStepAreHeldAgainstTheRun) {

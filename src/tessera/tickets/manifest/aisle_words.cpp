@@ -90,13 +90,20 @@ bool is_one_name(std::vector<std::string> words) {
   });
 }
 
-// As "1.2 m" or "5,00", but "4,5" may be two seats.
+// As "1,2 m", "5,00" or "1,250.00", but "4,5" may be two seats.
 bool is_amount(std::string_view cell) {
   const std::optional<Counter> last = number_in(cell);
   if (!last || !has_digit(last->prefix)) return last.has_value();
+  const absl::string_view unit =
+      absl::StripAsciiWhitespace({last->suffix.data(), last->suffix.size()});
+  if (among(R"(m cm mm ft in inch inches feet metres meters ")", {unit.data(), unit.size()}))
+    return true;
   const std::optional<Counter> first = number_in(last->prefix);
-  return first && !has_digit(first->prefix) &&
-         (first->suffix == "." || (first->suffix == "," && last->value != first->value + 1));
+  if (!first) return false;
+  if (has_digit(first->prefix))
+    return first->suffix == "." ? first->prefix.ends_with(',')
+                                : first->suffix == "," && first->prefix.ends_with('.');
+  return first->suffix == "." || (first->suffix == "," && last->value != first->value + 1);
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ class Aisles::Review {
     for (const Marks& marks : columns_) {
       Verdict own = judge(marks, second - 1, second);
       if (own == Verdict::kInDoubt && marks.meaning.is_read)
-        own = ends_the_row(second - 1, second) || ends_the_row(second, second - 1)
+        own = ends_a_block(second - 1, second) || ends_a_block(second, second - 1)
                   ? Verdict::kAdjoin
                   : Verdict::kApart;
       if (own == Verdict::kApart) return {own, {}};
@@ -119,11 +119,12 @@ class Aisles::Review {
     return is_in_block ? other : std::nullopt;
   }
 
-  // As the first two seats of a row that is listed in order. Those are often sold as "Aisle".
-  [[nodiscard]] bool ends_the_row(size_t outer, size_t inner) const {
-    const std::optional<size_t> next = listed_beyond(inner, outer);
-    return !listed_beyond(outer, inner) && !beyond(outer, inner) && next &&
-           next == beyond(inner, outer) && !is_flagged_[*next] && is_flagged_[outer];
+  // As the first two seats of a row, which are often sold as "Aisle". In 3 1 2 4 only the labels
+  // end at 1, since the seat that they put after 2 is listed on the other side.
+  [[nodiscard]] bool ends_a_block(size_t outer, size_t inner) const {
+    const std::optional<size_t> next = beyond_in_block(inner, outer);
+    return !beyond_in_block(outer, inner) && next && next != listed_beyond(outer, inner) &&
+           !is_flagged_[*next] && is_flagged_[outer];
   }
 
   [[nodiscard]] Verdict judge(const Marks& marks, size_t first, size_t second) const {

@@ -89,7 +89,9 @@ bool Rivals::agrees(const Line::Rival& rival, const Line& line, const Places& pl
       if (names_presence(rival.heading)) return !says_no(rival.cell) && !says_left_out(rival.cell);
       // "N" may be a no, or the seat that is left out.
       if (names_exceptions(rival.heading) && says_no(rival.cell))
-        return rival.cell == "0" || std::ranges::count(seats, rival.cell) == 0;
+        return rival.cell == "0" || std::ranges::none_of(seats, [&](const std::string& seat) {
+                 return folded(seat).ends_with(folded(rival.cell));
+               });
       if (seats.empty() || names_exceptions(rival.heading)) return rival.cell == "0";
       if (const auto range = range_in(rival.cell))
         return is_seat(range->first, line, seats.front()) &&
