@@ -12,6 +12,7 @@
 #include "tessera/tickets/manifest/encoding.h"
 #include "tessera/tickets/manifest/readings.h"
 #include "tessera/tickets/manifest/records.h"
+#include "tessera/tickets/manifest/remarks.h"
 #include "tessera/tickets/manifest/splits.h"
 #include "tessera/tickets/manifest/text.h"
 
