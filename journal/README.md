@@ -155,7 +155,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Fifteenth | [independent-check-15](independent-check-15.md) | |
 | Sixteenth | [independent-check-16](independent-check-16.md) | |
 | Seventeenth | [independent-check-17](independent-check-17.md) | |
-| Those for 0.4.0, and where the refused work is kept | [independent-check-21](independent-check-21.md), [independent-check-22](independent-check-22.md), [independent-check-23](independent-check-23.md) | |
+| Those for 0.4.0, and where the refused work is kept | [independent-check-21](independent-check-21.md), [independent-check-22](independent-check-22.md), [independent-check-23](independent-check-23.md), [independent-check-24](independent-check-24.md) | |
 
 ## Bugs
 
@@ -740,7 +740,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A disk that only answered late was taken for a full one | [late-writes-pass-for-a-full-disk](bugs/late-writes-pass-for-a-full-disk.md) |
 | A leader whose link alone is narrow keeps the lead | [leader-behind-a-narrow-link-stays](bugs/leader-behind-a-narrow-link-stays.md) |
 | A leader handed over for a queue that had gone | [leader-leaves-for-a-queue-that-has-gone](bugs/leader-leaves-for-a-queue-that-has-gone.md) |
-| Moved copies wait although all replicas run (open) | [moved-copies-wait-although-all-run](bugs/moved-copies-wait-although-all-run.md) |
+| Moved copies wait although all replicas run | [moved-copies-wait-although-all-run](bugs/moved-copies-wait-although-all-run.md) |
 | Other words for a step, a size or an aisle were ignored | [other-words-for-steps-sizes-and-aisles](bugs/other-words-for-steps-sizes-and-aisles.md) |
 | The repeat of an unknown creation or archiving was called "not done" | [repeat-without-a-key-is-not-done](bugs/repeat-without-a-key-is-not-done.md) |
 | A snapshot still flooded a slow link whose queue was short | [snapshot-floods-a-short-queue](bugs/snapshot-floods-a-short-queue.md) |
@@ -749,3 +749,26 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | `touch` on an older segment stopped its replica | [touch-stops-a-replica](bugs/touch-stops-a-replica.md) |
 | `vouch` told a vacated copy that it would catch up | [vouch-promises-a-vacated-copy-a-start](bugs/vouch-promises-a-vacated-copy-a-start.md) |
 | `vouch` sometimes refused a replica of the history that was to stand | [vouch-refuses-the-history-that-stands](bugs/vouch-refuses-the-history-that-stands.md) |
+| A copy takes a stay that a power cut undid for another copy's (open) | [a-copy-takes-its-own-lost-stay-for-anothers](bugs/a-copy-takes-its-own-lost-stay-for-anothers.md) |
+| Replicas that went back to 0.3.0 were refused for want of a deed | [a-deed-is-asked-of-a-line-from-format-3](bugs/a-deed-is-asked-of-a-line-from-format-3.md) |
+| Originals forgot at a restart that they had overruled their copies | [a-restart-forgets-an-overruling](bugs/a-restart-forgets-an-overruling.md) |
+| Columns about aisles were guessed at | [aisle-columns-were-guessed-at](bugs/aisle-columns-were-guessed-at.md) |
+| An event's own file was refused when places were added | [an-events-own-file-is-refused](bugs/an-events-own-file-is-refused.md) |
+| Columns in unknown words are ignored (open) | [columns-in-unknown-words-are-ignored](bugs/columns-in-unknown-words-are-ignored.md) |
+| Originals ignored a peer's sale if their copies had begun no line | [copies-without-a-line-are-overruled-blindly](bugs/copies-without-a-line-are-overruled-blindly.md) |
+| A disk's hiccups are taken for an overload | [hiccups-pass-for-a-full-disk](bugs/hiccups-pass-for-a-full-disk.md) |
+| Killed seats and ditto marks went on sale | [killed-seats-and-ditto-marks-go-on-sale](bugs/killed-seats-and-ditto-marks-go-on-sale.md) |
+| Holds aged by 9 s if the leader died just as hung disks recovered | [leader-dies-as-a-hang-ends](bugs/leader-dies-as-a-hang-ends.md) |
+| A new leader got a second allowance, so holds aged by up to 9 s in an outage | [new-leader-gets-a-second-allowance](bugs/new-leader-gets-a-second-allowance.md) |
+| A move was called off, and nobody could tell the originals that their copies had sold | [no-peer-can-tell-the-originals](bugs/no-peer-can-tell-the-originals.md) |
+| The steps for lost copies left the group stopped, with no next step | [originals-of-rejoined-copies-get-no-advice](bugs/originals-of-rejoined-copies-get-no-advice.md) |
+| A refused creation's retry gave another reason | [refused-creation-has-two-reasons](bugs/refused-creation-has-two-reasons.md) |
+| `replace` took the address of a freed spare for a repeat (open) | [replace-takes-a-freed-spare-for-a-repeat](bugs/replace-takes-a-freed-spare-for-a-repeat.md) |
+| The page's seat search ignored other digits, and dropped a picked seat | [seat-search-drops-digits-and-seats](bugs/seat-search-drops-digits-and-seats.md) |
+| Slow checkpoints fill every log | [slow-checkpoints-fill-every-log](bugs/slow-checkpoints-fill-every-log.md) |
+| Each step of an idle group's clocks lengthened a hold by up to a second | [steps-of-the-clocks-lengthen-idle-holds](bugs/steps-of-the-clocks-lengthen-idle-holds.md) |
+| `dump-log --orders` lacks an event that arrived after the checkpoint | [stored-orders-lack-a-late-arrival](bugs/stored-orders-lack-a-late-arrival.md) |
+| A stored refusal is unknown once its file is refused too | [stored-refusal-of-a-refused-file](bugs/stored-refusal-of-a-refused-file.md) |
+| The command called the repeat of an archiving not done | [the-commands-repeated-archiving-is-not-done](bugs/the-commands-repeated-archiving-is-not-done.md) |
+| Creations that timed out all had the ID 0 | [timed-out-creations-share-an-id](bugs/timed-out-creations-share-an-id.md) |
+| A written-off group of format 4 stayed open when it returned, and backups failed | [written-off-group-of-format-4-stays-open](bugs/written-off-group-of-format-4-stays-open.md) |

@@ -325,4 +325,29 @@ No test that 0.3.0 had became weaker. The rolling upgrades now run alone, with t
 | The other expected failures that were turned round, and steps that moved into helpers | As strict or stricter |
 
 ASan no longer runs the four longest searches of `PlantedMoveBug`, which the plain stage still runs unchanged. `frozen_results_left` took 72 s at 1d063316 and 175 s at 2104c500, most likely because a shift of timing put its first catching seed later.
-Under ASan it then passed CI's cap of 600 s of processor time, and two others had taken 438 and 541 s on the clock. Nobody else has read this change.
+Under ASan it then passed CI's cap of 600 s of processor time, and two others had taken 438 and 541 s on the clock.
+
+### After 2104c500
+
+A model that wrote none of them read every change to `tests` and `.ci` up to 4ff26436. It ran the new and changed scenarios 574 times on crowded cores, as a user who is not root, and mostly with injected delays.
+One expected failure could fail by chance, and was mended before it landed. Its own edit, ec21406c, has had no second reader.
+
+| Change | Verdict |
+|---|---|
+| The simulator's `check_flag` allows a short flagged gap in three more cases | It is more lenient, as the new rules need. Two cases take a silence of over 4 or 5 s. The third is a little wider than the rule: it also allows a leader's second gap after a quick first commit, if that gap ends over 5 s after the last commit that the leader inherited. Three planted bugs (flag each leader's first gap, flag its second, repeat a flag) each failed 21 to 31 of 48 clock scripts through this check |
+| `retries_of_old_keys_hold_up_no_other_event` has reads of 500 ms, not 50 | It is as strict about reads, since the limit is still four, and it now demands a 201. It no longer shows a stall of under 0.5 s from another cause, and the disk's writes are no longer slowed. The hold took 1.31 to 1.46 s of the allowed 2 s in 16 runs on a busy machine |
+| The runbooks' operator doubts the mark that a spoilt copy left | It is slightly more lenient, and needs to be. If `vouch` has taken a spoilt copy, a later move back to the old host may use `--accept-loss`. Every confirmed sale must still survive |
+| The runbooks' operator, and the scenarios, add `--accept-loss` to a call-off | They check the same sales. They no longer show a call-off without that flag, which the product now refuses. `called_off` and `left_behind` assert the refusal |
+| ASan leaves out four searches of `PlantedMoveBug` | The plain stage runs them unchanged, so each planted bug must still be caught. ASan no longer sees those seeds. It still runs the other 15 searches, of which the longest takes under 3 s without it. The four took 130, 31, 16 and 11 s |
+| The expected failure for a peer that returns after a call-off with `--vacated` was deleted | That was weaker without need, because the group still stops in 20 runs of 20. The test is back, with `--accept-loss` |
+| `originals_overrule_copies_that_had_all_rejoined` became `..._sell_by_the_advised_steps` | It asks for less than the expected failure did. It shows that `status` names a step and that the group then sells, and no longer that the copies' sale survives. That step loses the sale, as the manual says |
+| `originals_beside_peers_without_stays_are_told...` became `originals_that_no_peer_would_tell...` | It demands a refusal in place of a warning, and that the sale survives the move back. It is as strict |
+| `a_restart_stops_nothing_after_only_the_moved_replicas_went_back...` waits 60 s, not 10 | It no longer notices a stop of 10 to 60 s, which a crowded machine can cause too. It adds a restart, a sale and an upgrade |
+| `an_export_names_a_payload...` repeats the export | It is stricter about the code, and also asks the gateway. It would not notice if only some exports blamed an overload |
+| `both_releases_answer_alike...` uses two keys | It is still an expected failure. Its form with one key is now an ordinary test, in both orders |
+| Two expected failures for a slow leader give the followers slow syncs | They show what is still open, under the same limits. The mended form is tested in the simulator and alone, but not on real processes |
+| `ALeaderBehindANarrowLinkKeepsTheLead` became `NarrowLeader.*` | It has the same load and link, and two controls. It is stricter |
+| `Wordings`: three misread files, and two that were parted by a guess, must be refused | It is as strict about wrong pairs. `Aisle seat` with Y N Y Y Y was listed as wrongly refused, and that refusal now counts as right |
+| `Stays.MovedFilesMayOverrule...` goes by the pledge | It follows the wider rule and checks both sides of it |
+| `sale_cli` expects exit 3, not 2, for an archiving under a reused name | It is as strict, for the new outcome |
+| The other expected failures that were turned round, and steps that moved into helpers | They are as strict or stricter |

@@ -1,0 +1,45 @@
+# The fourth checks for 0.4.0
+
+Outside testers (models) worked on real processes, after [the third checks](independent-check-23.md). Their finds are in [bugs/](bugs).
+
+| Part | Build | Finds | The worst |
+|---|---|---|---|
+| The core: 15 records, 3.3 million tries, 1,010 faults | 9a0e4313 | 1 | A new leader that could not commit aged holds |
+| The clients | 9a0e4313 | 4 | Creations that timed out shared an ID |
+| The operator's tools: 710 faults and procedures | 9a0e4313 | 3 | A call-off after the peers' upgrade sold a seat again |
+| The fixes to moves | 9109023a | 5 | Four more call-offs sold a seat again |
+| The fixes to imports and retries | 9109023a | 5 | A stated aisle was sold across |
+| The fixes to holds and groups | 9109023a | 2 | A leader's death as a hang ended aged holds |
+| The fix to the disk's pace | b98b9341 | 3 | It brought elections back, and was undone |
+| The second fixes to imports | b98b9341 | 7 | An odd row sold every number |
+| The one rule for call-offs | 3276b48b | 5 | Overruling dropped a running peer's sale |
+| The last fixes to call-offs and imports | ad2de530 | 4 | Pairs of the tier `Aisle` were cut apart |
+| The fixes to hand-overs and holds | ad2de530 | 0 | |
+
+No record lost or doubled a sale. The fixes themselves caused 13 of these finds. Two fixes were undone for that: [the disk's](bugs/hiccups-pass-for-a-full-disk.md) and [`replace`'s](bugs/replace-takes-a-freed-spare-for-a-repeat.md).
+One is left as a break in the changelog: a copy that takes its original's path before `vacate` needs `--accept-loss`.
+
+Seeds 1 to 200 of the runbooks passed on 56b913d4, before ce55a34a changed `vouch` again. After that, seed 1 with `--only move-majority` diverged once.
+Its steps fit [a second copy that broke off at once](bugs/vouch-takes-a-broken-off-second-copy.md), which is known issue 73. Nobody inspected its files, and de294fe3 passed that seed six times, so it is not shown to be older than these fixes.
+
+## Near the machine's limits
+
+One group at 400,000 a second shed nothing in nine runs of 9a0e4313 on a quiet host, and 0.01% in two of nine of 2fcc67e3. So the earlier shedding needs a noisy host.
+Busy loops supplied the noise for seven pairs. Beside 28 of them on 32 cores, both releases failed about 82% of the calls. Beside 16:
+
+| | Failed, % |
+|---|---|
+| 0.3.0 | 0.8, 0, 0.8, 6.2, 10.3, 8.5, 0.01 |
+| 9a0e4313 | 5.7, 2.5, 15.2, 12.5, 12.6, 1.9, 0 |
+
+The fix that was undone helped five groups on one throttled disk: b98b9341 failed 0, 0, 0.6, 9 and 0% of the calls, against 0, 0.7, 38, 63 and 47% for 0.3.0. So a rule that keeps both gains is worth finding.
+
+## Leads
+
+- As a pause of all five replicas ended, 150 and 16 calls were shed in two records. Both had clients of 0.3.0. Aimed pauses shed once in 33 with that library, and never with this one.
+- After a whole copy is laid over an original that `vouch` has refused, `vouch` still calls it damaged.
+- If lost copies were vouched for with `--vacated`, the second `vouch` for their originals needs no flag.
+- After a backlog of 16 MB on an experimental build, the lead went round with "clients are not heard". That may be the pause of 6.9 s from the third checks, which did not show again.
+- `an_overloaded_disk_causes_no_silence` has seen gaps of 0.47 s, against its limit of 0.5 s. It has not failed.
+- `add-seats` does not mention that an existing pool has another price, or other shares.
+- Nobody has gone back to 0.3.0 in the middle of an overruling.
