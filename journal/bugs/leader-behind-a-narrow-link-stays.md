@@ -20,4 +20,8 @@ In three runs of the script it left after 2.3 to 2.7 s, and 2 to 4% of the calls
 
 **Cost.** One more hand-over where a leader alone is flooded for 2 s, whatever the load. If every quorum has a narrow link, the leader stays as before.
 
+**Still open.** Another outside tester (a model) showed it in a group of three, one of whose followers takes 150 ms to sync. In its one run the leader stayed for 18 s, and 66% of the calls were shed or timed out, against 63% before the fix.
+In a group of five the leader left after 6.3 s. By the code, the leader wants a quorum of followers that are fit to lead and have no queue, and in a group of three that is both. Nobody has tried a fix. Hand the lead over.
+`NarrowLeader.IsExpectedToStayInAGroupOfThreeWithOneSlowDisk` asserts the miss. The leader stayed for 8 s, and calls were still shed, on 15 seeds of 24, so the test searches up to 24 runs for one.
+
 **Tests.** `NarrowLeader.HandsOverOnceAndNoMoreIsShed`, `StaysIfEveryQuorumHasSuchALink` and `StaysIfAllLinksAreAsNarrow`.

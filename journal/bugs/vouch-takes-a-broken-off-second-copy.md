@@ -11,5 +11,7 @@ To write it only at a start and a stop was rejected, since the first copy is oft
 
 **What no check of files can see.** If the second copy broke off before any file that has changed, the result is the first copy, bit for bit. Without `--vacated` that loses nothing while most of the others have their disks,
 since a moved replica [hears witnesses](original-runs-after-the-vouch.md).
+With `--vacated` it hears none, so it and a peer that is behind can sell on without a confirmed sale. That is still open. Copy into an empty folder, where a copy that breaks off lacks files.
+`scenarios.blind_guards.a_vacated_second_copy_that_broke_off_at_once_loses_no_sale` shows the loss, and is expected to fail.
 
 **Test.** `scenarios.blind_guards.vouch_refuses_a_second_copy_that_broke_off_before_the_log`.

@@ -5,13 +5,13 @@ import subprocess
 from pathlib import Path
 
 import scenario
-from data_files import replace_folder, sell, selling, vouch
+from data_files import has_order, replace_folder, sell, selling, vouch
 from rig import PROGRAM, Web, port_of
-from scenario import PATIENCE_S, eventually, promise, within
+from scenario import PATIENCE_S, eventually, known_issue, promise, within
 from wrong_directory_test import file_with_size
 
 
-def break_off_a_second_copy():
+def break_off_a_second_copy(at_once=False):
     cluster = selling()
     data = cluster.data(0, 0)
     cluster.stop((0, 0))
@@ -20,7 +20,7 @@ def break_off_a_second_copy():
     cluster.stop((0, 2))  # So the sale needs replica 0.
     sell(cluster, 1)
     cluster.stop()
-    for file in filter(Path.is_file, data.iterdir()):
+    for file in () if at_once else filter(Path.is_file, data.iterdir()):
         shutil.copy(file, "copy")
     replace_folder(data, "copy")
     shutil.rmtree(cluster.marks(0, 0))
@@ -39,6 +39,19 @@ def test_a_start_before_the_vouch_does_not_hide_that_the_copy_broke_off():
     cluster.stop((0, 0))
     assert any(cluster.data(0, 0).glob("set-aside/*"))
     promise_a_refusal_until_the_loss_is_accepted(cluster)
+
+
+@known_issue
+def test_a_vacated_second_copy_that_broke_off_at_once_loses_no_sale():
+    """What is left is the first copy, bit for bit."""
+    cluster = break_off_a_second_copy(at_once=True)
+    if vouch(cluster, 0, "--vacated").returncode != 0:
+        return
+    for replica in 0, 2:
+        cluster.start(0, replica)
+    sell(cluster, 2)
+    assert has_order(cluster, 2)
+    promise(has_order(cluster, 1), "the group sells on without a confirmed sale")
 
 
 def promise_a_refusal_until_the_loss_is_accepted(cluster):
