@@ -15,9 +15,10 @@ Outside testers (models) worked on real processes, after [the third checks](inde
 | The one rule for call-offs | 3276b48b | 5 | Overruling dropped a running peer's sale |
 | The last fixes to call-offs and imports | ad2de530 | 4 | Pairs of the tier `Aisle` were cut apart |
 | The fixes to hand-overs and holds | ad2de530 | 0 | |
+| The fixes to those imports | db181403 | 5 | A missing label passed for a block's end |
 
-No record lost or doubled a sale. The fixes themselves caused 13 of these finds. Two fixes were undone for that: [the disk's](bugs/hiccups-pass-for-a-full-disk.md) and [`replace`'s](bugs/replace-takes-a-freed-spare-for-a-repeat.md).
-One is left as a break in the changelog: a copy that takes its original's path before `vacate` needs `--accept-loss`.
+No record lost or doubled a sale. The fixes themselves caused 18 of these finds. Three fixes were undone for that: [the disk's](bugs/hiccups-pass-for-a-full-disk.md), [`replace`'s](bugs/replace-takes-a-freed-spare-for-a-repeat.md), and most of db181403.
+The rest that stay are breaks in the changelog. A copy that takes its original's path before `vacate` needs `--accept-loss`, and the importer refuses or parts [some sound files](bugs/killed-seats-and-ditto-marks-go-on-sale.md) that it cannot tell from bad ones.
 
 Seeds 1 to 200 of the runbooks passed on 56b913d4, before ce55a34a changed `vouch` again. After that, seed 1 with `--only move-majority` diverged once.
 Its steps fit [a second copy that broke off at once](bugs/vouch-takes-a-broken-off-second-copy.md), which is known issue 73. Nobody inspected its files, and de294fe3 passed that seed six times, so it is not shown to be older than these fixes.
@@ -42,4 +43,5 @@ The fix that was undone helped five groups on one throttled disk: b98b9341 faile
 - After a backlog of 16 MB on an experimental build, the lead went round with "clients are not heard". That may be the pause of 6.9 s from the third checks, which did not show again.
 - `an_overloaded_disk_causes_no_silence` has seen gaps of 0.47 s, against its limit of 0.5 s. It has not failed.
 - `add-seats` does not mention that an existing pool has another price, or other shares.
+- Of 399 drawn rows with a tier `Aisle`, 42 had a false pair in ad2de530, against 360 in 9a0e4313. Nobody has looked at whether those files show their aisles.
 - Nobody has gone back to 0.3.0 in the middle of an overruling.

@@ -30,7 +30,8 @@ A third tester (a model) found more, with the scripts `aisles-1` to `aisles-4` a
 | A line that only said `AISLE` went on sale | It is refused among numbered seats |
 
 A fourth found that two of those fixes went too far, with the scripts `last-1-pairs-of-the-tier-aisle-are-cut-into-single-seats` and `last-2-an-aisle-width-of-1,2-m-or-3-ft-6-in-is-now-refused`.
-Two seats of the tier `Aisle` were parted even where the file showed that their block ends there. They now stay a pair at the end of any block. A number with a unit of length, or with thousands, is an amount.
+Two seats of the tier `Aisle` were parted even where the file showed that their block ends there. They now stay a pair at the end of a block that `run` or a part's name marks. A number with a unit of length, or with thousands, is an amount.
+The first attempt, db181403, also took a missing label for a block's end, and allowed any order of lines. A fifth tester showed that it paired seats across the aisle in 55 of 399 drawn rows (`words-1` and `words-5`). It was taken back, so those pairs stay parted, as all in doubt are.
 
 **Cost.** A file that names another aisle for each part of a row is refused, unless its labels or another column part the row there too.
 What no column shows stays unseen: a block of one seat at the end of a row can have the same marks as the end of the block beside it.

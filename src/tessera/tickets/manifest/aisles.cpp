@@ -119,12 +119,16 @@ class Aisles::Review {
     return is_in_block ? other : std::nullopt;
   }
 
-  // As the first two seats of a row, which are often sold as "Aisle". In 3 1 2 4 only the labels
-  // end at 1, since the seat that they put after 2 is listed on the other side.
+  // As the first two seats of a row, or of a stated block, that is listed in order. Those are often
+  // sold as "Aisle". A missing label ends no block, since rows skip 13 or I.
   [[nodiscard]] bool ends_a_block(size_t outer, size_t inner) const {
-    const std::optional<size_t> next = beyond_in_block(inner, outer);
-    return !beyond_in_block(outer, inner) && next && next != listed_beyond(outer, inner) &&
-           !is_flagged_[*next] && is_flagged_[outer];
+    const std::optional<size_t> past = listed_beyond(outer, inner);
+    const bool is_last = past
+                             ? seats_[*past].is_single && seats_[*past].block != seats_[outer].block
+                             : !beyond(outer, inner);
+    const std::optional<size_t> next = listed_beyond(inner, outer);
+    return is_last && next && next == beyond(inner, outer) && !is_flagged_[*next] &&
+           is_flagged_[outer];
   }
 
   [[nodiscard]] Verdict judge(const Marks& marks, size_t first, size_t second) const {

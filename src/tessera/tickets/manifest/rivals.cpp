@@ -87,6 +87,8 @@ bool Rivals::agrees(const Line::Rival& rival, const Line& line, const Places& pl
       return seats.empty() ? rival.vague : is_end(rival, line, seats.back());
     case kSeatRange:
       if (names_presence(rival.heading)) return !says_no(rival.cell) && !says_left_out(rival.cell);
+      if (letters_of(rival.cell) == "noseat")
+        return seats.empty() || places.channel == kAccessibleChannel;
       // "N" may be a no, or the seat that is left out.
       if (names_exceptions(rival.heading) && says_no(rival.cell))
         return rival.cell == "0" || std::ranges::none_of(seats, [&](const std::string& seat) {

@@ -12,7 +12,6 @@
 #include "tessera/tickets/manifest/encoding.h"
 #include "tessera/tickets/manifest/readings.h"
 #include "tessera/tickets/manifest/records.h"
-#include "tessera/tickets/manifest/remarks.h"
 #include "tessera/tickets/manifest/splits.h"
 #include "tessera/tickets/manifest/text.h"
 
@@ -101,19 +100,6 @@ std::string_view without_zero_fraction(std::string_view cell) {
                                                                         : cell;
 }
 
-// Whether a cell of an ignored column takes the line's places off sale. An armrest may be removed,
-// a pool has no seat, and a channel's places are not on general sale.
-bool leaves_out(const Line& line, std::string_view heading, std::string_view cell) {
-  if (!says_left_out(cell)) return false;
-  const std::string said = letters_of(cell);
-  if (said.starts_with("kill")) return true;
-  const bool is_set_aside = !is_nothing(line[Column::kChannel]);
-  if (said == "notforsale") return !is_set_aside;
-  if (said == "noseat") return !is_set_aside && is_nothing(line[Column::kStanding]);
-  return has_any(words_in_heading(heading),
-                 "status state note notes remark remarks comment comments");
-}
-
 Line line_of(const Header& header, const std::vector<std::string>& cells, size_t number = 0) {
   Line line{.number = number, .seat_is_vague = header.columns.seat_is_vague};
   for (const auto& [at, column, vague, aisle] : header.columns.rivals) {
@@ -142,7 +128,7 @@ Line line_of(const Header& header, const std::vector<std::string>& cells, size_t
     };
     if (is_run && !meaning && says_every_other(cells[i]) && !rival())
       line.rivals.push_back({Column::kStep, true, header.headings[i], cells[i]});
-    if (!meaning && leaves_out(line, header.headings[i], cells[i]) && rival() != Column::kSeatRange)
+    if (!meaning && says_left_out(cells[i]) && rival() != Column::kSeatRange)
       line.rivals.push_back({Column::kSeatRange, true, header.headings[i], cells[i]});
     if (says_aisle_seat(cells[i]) && rival() != Column::kRun &&
         (!meaning || meaning == Column::kTier || meaning == Column::kChannel)) {
