@@ -43,5 +43,5 @@ The fix that was undone helped five groups on one throttled disk: b98b9341 faile
 - After a backlog of 16 MB on an experimental build, the lead went round with "clients are not heard". That may be the pause of 6.9 s from the third checks, which did not show again.
 - `an_overloaded_disk_causes_no_silence` has seen gaps of 0.47 s, against its limit of 0.5 s. It has not failed.
 - `add-seats` does not mention that an existing pool has another price, or other shares.
-- Of 399 drawn rows with a tier `Aisle`, 42 had a false pair in ad2de530, against 360 in 9a0e4313. Nobody has looked at whether those files show their aisles.
+- Of 396 drawn rows with a tier `Aisle`, 42 have a false pair in 34f30320, against 358 in 9a0e4313. Of those, 23 are numbered from the centre and listed in another order. Nearly all the rest have blocks of one or two seats (known issue 63).
 - Nobody has gone back to 0.3.0 in the middle of an overruling.

@@ -206,6 +206,7 @@ TEST(Wordings, OtherWordsForAStepAreHeldAgainstTheRun) {
 TEST(Wordings, ColumnsInUnknownWordsAreExpectedToBeIgnored) {
   EXPECT_EQ(runs_of(singles("Stairs after", {"", "Y", ""})), "1 2 3");
   EXPECT_EQ(runs_of(singles("Status", {"Open", "Blocked", "Open"})), "1 2 3");
+  EXPECT_EQ(runs_of(singles("Tier", {"Aisle", "Aisle", "Aisle", "Aisle"})), "1 2 3 4");
   EXPECT_EQ(runs_of(run_with("Pas\nS,A,1,3,2")), "1 2 3");
 }
 
