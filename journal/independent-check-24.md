@@ -16,12 +16,18 @@ Outside testers (models) worked on real processes, after [the third checks](inde
 | The last fixes to call-offs and imports | ad2de530 | 4 | Pairs of the tier `Aisle` were cut apart |
 | The fixes to hand-overs and holds | ad2de530 | 0 | |
 | The fixes to those imports | db181403 | 5 | A missing label passed for a block's end |
+| 10 records, 513 faults | ad2de530 | 0 | Eight held. Two shed calls: see the leads |
 
 No record lost or doubled a sale. The fixes themselves caused 18 of these finds. Three fixes were undone for that: [the disk's](bugs/hiccups-pass-for-a-full-disk.md), [`replace`'s](bugs/replace-takes-a-freed-spare-for-a-repeat.md), and most of db181403.
 The rest that stay are breaks in the changelog. A copy that takes its original's path before `vacate` needs `--accept-loss`, and the importer refuses or parts [some sound files](bugs/killed-seats-and-ditto-marks-go-on-sale.md) that it cannot tell from bad ones.
 
-Seeds 1 to 200 of the runbooks passed on 56b913d4, before ce55a34a changed `vouch` again. After that, seed 1 with `--only move-majority` diverged once.
+No tester has tried 34f30320, which takes most of db181403 back.
+
+Seeds 1 to 200 of the runbooks passed in one run on a9bcd4b8. Seed 1 with `--only move-majority` diverged once after ce55a34a.
 Its steps fit [a second copy that broke off at once](bugs/vouch-takes-a-broken-off-second-copy.md), which is known issue 73. Nobody inspected its files, and de294fe3 passed that seed six times, so it is not shown to be older than these fixes.
+
+Of the 151 scripts for 0.3.0's bugs, 143 held on a9bcd4b8, six at a time on twelve cores. Two of the others held when they ran alone: `gateway-8` and `slow-syncs-starve-a-gateway-among-thin-clients`.
+`history-known-24` and `stress-known-H7` are known issues 8 and 32. `backup-3`, `hosts-7`, `upgrade-4` and `votes-known-L5` expect steps or answers that earlier fixes changed.
 
 ## Near the machine's limits
 
@@ -37,6 +43,8 @@ The fix that was undone helped five groups on one throttled disk: b98b9341 faile
 
 ## Leads
 
+- In one of the last records, 180 calls that had waited for a frozen event were shed as it thawed, 0.15 s after an election. Ten aimed thaws with smaller backlogs shed nothing.
+- In another, calls were shed or waited over 3 s with 1% loss, slow syncs and a delay line that lagged. Some were shed when it lagged little, which is not traced.
 - As a pause of all five replicas ended, 150 and 16 calls were shed in two records. Both had clients of 0.3.0. Aimed pauses shed once in 33 with that library, and never with this one.
 - After a whole copy is laid over an original that `vouch` has refused, `vouch` still calls it damaged.
 - If lost copies were vouched for with `--vacated`, the second `vouch` for their originals needs no flag.
