@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tessera VERSION 0.4.0 DESCRIPTION "A replicated ticket inventory" LANGUAGES C CXX)
+project(tessera VERSION 0.5.0 DESCRIPTION "A replicated ticket inventory" LANGUAGES C CXX)
 
 option(TESSERA_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 set(TESSERA_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined")

@@ -32,11 +32,22 @@ constexpr auto kFieldsOfFormat4 = [] {
   return added;
 }();
 
+constexpr auto kFieldsOfFormat5 = [] {
+  auto added = kFieldsOfFormat4;
+  added[kTag<ListEvents>] = added[kTag<AmendEntry>] = 1;
+  added[kTag<ReadManifest>] = 2;
+  added[kTag<AddSeats>] = added[kTag<ReserveEvent>] = 3;
+  added[kTag<WriteOffGroup>] = 4;
+  added[kTag<Archive>] = 5;
+  return added;
+}();
+
 // What formats 1 and 2 lack besides is among their quirks.
 ByteView added_fields_in(uint8_t format) {
-  return format <= 3 ? kFieldsOfFormat3 : kFieldsOfFormat4;
+  if (format <= 3) return kFieldsOfFormat3;
+  return format == 4 ? kFieldsOfFormat4 : kFieldsOfFormat5;
 }
-static_assert(kPreviousFormat == 4,
+static_assert(kPreviousFormat == 5,
               "describe the commands of the release that is now the previous");
 
 }  // namespace

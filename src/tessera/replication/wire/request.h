@@ -18,8 +18,8 @@ struct RequestId {
 // The newest formats of this release and of the previous one. An upgraded group keeps its format
 // until its log switches. Both numbers rise with a release, so no rule may depend on them: each
 // rule has a constant of its own, such as wire::kStrandFormat or a quirk::Quirk.
-constexpr uint8_t kLogFormat = 5;
-constexpr uint8_t kPreviousFormat = 4;
+constexpr uint8_t kLogFormat = 6;
+constexpr uint8_t kPreviousFormat = 5;
 // The oldest in which a group logs new entries. One with older files goes on in this.
 constexpr uint8_t kOldestFormat = 3;
 
