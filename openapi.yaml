@@ -8,6 +8,8 @@ info:
     Send an `Idempotency-Key` with each write. A retry with the same key, through any gateway,
     takes effect at most once and gets the original answer. An error's `outcome` is `not_done`
     or `unknown`; after `unknown`, or no answer at all, retry with the same key.
+    The header `Tessera-First-Try: true` says that no other try with this key can have taken
+    effect. A write that the gateway then turns away is `not_done`, rather than `unknown`.
 
     An answer that the cluster gave about an event has the header `Tessera-Group`, with the number
     of the event's group. A load balancer may route by it.
@@ -49,25 +51,61 @@ paths:
                     - $ref: "#/components/schemas/Decimal"
                     - {type: integer, minimum: 0, maximum: 9007199254740991}
                 seats: {$ref: "#/components/schemas/SeatLabels"}
-                best:
-                  type: object
-                  required: [count]
-                  additionalProperties: false
-                  properties:
-                    count: {type: integer, minimum: 1, maximum: 62}
-                    section: {type: string}
-                    tier: {type: string}
-                    allow_split: {type: boolean, default: false}
+                best: {$ref: "#/components/schemas/Best"}
                 standing: {$ref: "#/components/schemas/StandingCount"}
                 channel:
                   type: string
                   description: All the places come from this channel, within its own window
+                replaces:
+                  type: object
+                  description: For an exchange. This order's places do not count against the buyer's limits
+                  required: [order]
+                  additionalProperties: false
+                  properties:
+                    order: {$ref: "#/components/schemas/OrderId"}
+                    event: {type: string, description: If it is on another date of the series}
                 payload: {$ref: "#/components/schemas/Payload"}
                 payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
       responses:
         "201":
           description: Held, at frozen prices
           content: {application/json: {schema: {$ref: "#/components/schemas/Held"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/packages:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: holdPackage
+      tags: [sale]
+      summary: Hold places on several dates of a series, all or none
+      description: >
+        The path names the series, which is also where the hold is extended, released and bought.
+        A refusal that is due to one date names it in `part`.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [buyer, parts]
+              additionalProperties: false
+              properties:
+                buyer: {$ref: "#/components/schemas/Decimal"}
+                parts:
+                  type: array
+                  minItems: 1
+                  maxItems: 128
+                  items: {$ref: "#/components/schemas/Wish"}
+                same_seats:
+                  $ref: "#/components/schemas/Best"
+                  description: The best seats that are free on all the dates. The parts then ask for no seats
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
+      responses:
+        "201":
+          description: Held, at frozen prices
+          content: {application/json: {schema: {$ref: "#/components/schemas/Package"}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/events/{event}/holds/{hold}:
@@ -78,12 +116,13 @@ paths:
       summary: Read a hold
       responses:
         "200":
-          description: The hold while it is live, or the order that it became
+          description: The hold while it is live, which for a package is `Held`, or the order that it became
           content:
             application/json:
               schema:
                 oneOf:
                   - allOf: [$ref: "#/components/schemas/Answer", $ref: "#/components/schemas/Hold"]
+                  - $ref: "#/components/schemas/Package"
                   - $ref: "#/components/schemas/Purchased"
         default: {$ref: "#/components/responses/Problem"}
 
@@ -171,7 +210,19 @@ paths:
         A repeat frees nothing more. So `standing.count` is the total to have been refunded,
         earlier refunds included.
       parameters: [$ref: "#/components/parameters/Key"]
-      requestBody: {$ref: "#/components/requestBodies/Part"}
+      requestBody:
+        description: Without `seats` and `standing`, all that it has not passed on
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                seats: {$ref: "#/components/schemas/SeatLabels"}
+                standing: {$ref: "#/components/schemas/StandingCount"}
+                channel: {type: string, description: The seats join this channel}
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
       responses:
         "200":
           description: What this request freed
@@ -183,6 +234,39 @@ paths:
                 properties:
                   places: {type: integer}
                   amount: {$ref: "#/components/schemas/Money"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/orders/{order}/change:
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Order"]
+    post:
+      operationId: changeOrder
+      tags: [sale]
+      summary: Give up places, buy a hold and pass tickets on, all or nothing
+      description: >
+        The hold and the passed tickets each become a new order. The reference and the payload go to
+        the first of those.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                give_up: {$ref: "#/components/schemas/Tickets"}
+                channel: {type: string, description: The seats that are given up join this channel}
+                hold: {$ref: "#/components/schemas/HoldId"}
+                hold_event: {type: string, description: If the hold is on another date of the series}
+                pass_on: {$ref: "#/components/schemas/Tickets"}
+                to: {$ref: "#/components/schemas/Decimal", description: The buyer who gets `pass_on`}
+                reference: {type: string, maxLength: 128}
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
+      responses:
+        "200":
+          description: Changed
+          content: {application/json: {schema: {$ref: "#/components/schemas/OrderChanged"}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/events/{event}/orders/{order}:
@@ -366,11 +450,65 @@ paths:
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/public/{event}/seat-map:
+    parameters:
+      - {name: event, in: path, required: true, schema: {$ref: "#/components/schemas/EventId"}}
+    get:
+      operationId: getPublicSeatMap
+      tags: [reads]
+      security: []
+      summary: Read the seats' states of a public event, or those that have changed
+      description: >
+        For the events in a gateway's `--public-events`. The answer is always compressed with gzip.
+        It may be half a second old, and a shared cache may keep it for a second more.
+      parameters:
+        - {name: after, in: query, description: The `version` that you have, schema: {type: string}}
+      responses:
+        "200":
+          description: The whole map, if the gateway does not know `after`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [event, version, revision, time, states]
+                properties:
+                  event: {$ref: "#/components/schemas/EventId"}
+                  version: {type: string}
+                  revision: {$ref: "#/components/schemas/Revision"}
+                  time: {type: string, format: date-time}
+                  states:
+                    type: string
+                    pattern: "^[fhsb.]*$"
+                    description: As in a seat map. A dot means the same state as in `after`.
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batch:
+    post:
+      operationId: batch
+      tags: [sale]
+      summary: Make many calls in one request
+      description: >
+        Each item has its own key, status and outcome, exactly as if it had come alone. Items may
+        run in any order. Any operation that takes and gives JSON can be one. A status other than
+        200 is the answer for all of them, and none has run in this try.
+      requestBody:
+        required: true
+        description: One item on each line. At most 1,000 lines and 1 MiB.
+        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/BatchItem"}}}
+      responses:
+        "200":
+          description: >
+            One line for each item, in the order in which they finish. A line waits at most 10 ms
+            for the others, so read them as they come. If the answer breaks off, the outcome of
+            the items without a line is unknown.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/BatchAnswer"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/events:
     get:
       operationId: listEvents
       tags: [reads]
-      summary: List events, oldest first
+      summary: List events, oldest first, and then each series with its dates
       parameters:
         - {name: after, in: query, schema: {$ref: "#/components/schemas/EventId"}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
@@ -408,8 +546,37 @@ paths:
                 manifest: {$ref: "#/components/schemas/Manifest"}
                 expected_demand: {type: integer, description: In any unit that all events share}
                 group: {type: integer, description: "Without it, the group with the least expected demand if the event has one, and otherwise with the fewest events"}
+                series: {type: string, description: The name or ID of the series of which it is a date}
       responses:
         "200": {$ref: "#/components/responses/DryRun"}
+        "201": {$ref: "#/components/responses/Created"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/series:
+    post:
+      operationId: createSeries
+      tags: [operator]
+      security: [operator: []]
+      summary: Create a series, without dates
+      description: >
+        A series is an event without places, so the other operations take it too. Its
+        `max_per_buyer` counts all its dates together, and its other terms are those of packages.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              additionalProperties: false
+              properties:
+                name: {type: string, minLength: 1, maxLength: 200}
+                terms: {$ref: "#/components/schemas/Terms"}
+                decimals: {type: integer, minimum: 0, maximum: 4, default: 2}
+                expected_demand: {type: integer}
+                group: {type: integer}
+      responses:
         "201": {$ref: "#/components/responses/Created"}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -428,6 +595,7 @@ paths:
         - {name: name, in: query, required: true, schema: {type: string}}
         - {name: expected_demand, in: query, schema: {type: integer}}
         - {name: group, in: query, schema: {type: integer}}
+        - {name: series, in: query, schema: {type: string}}
         - {name: max_per_buyer, in: query, schema: {type: integer}}
         - {name: hold_ms, in: query, schema: {type: integer}}
         - {name: max_hold_ms, in: query, schema: {type: integer}}
@@ -599,6 +767,7 @@ paths:
                   type: array
                   description: The channel's new total in each of these pools
                   items: {$ref: "#/components/schemas/StandingCount"}
+                allow_empty: {type: boolean, description: Makes a new channel even without places}
                 opens_at: {$ref: "#/components/schemas/TimeOrNone"}
                 closes_at: {$ref: "#/components/schemas/TimeOrNone"}
                 payload: {$ref: "#/components/schemas/Payload"}
@@ -766,6 +935,30 @@ paths:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/events/{event}/cancel:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: cancelEvent
+      tags: [operator]
+      security: [operator: []]
+      summary: End the sale for good, release every hold and refund every order
+      description: >
+        The answer sums up what this call refunded. A series is cancelled date by date.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody: {$ref: "#/components/requestBodies/PayloadOnly"}
+      responses:
+        "200":
+          description: What this request freed
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [places, amount]
+                properties:
+                  places: {type: integer}
+                  amount: {$ref: "#/components/schemas/Money"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/events/{event}/archive:
     parameters: [$ref: "#/components/parameters/Event"]
     post:
@@ -822,6 +1015,104 @@ paths:
                   seen: {$ref: "#/components/schemas/Seen"}
                   orders: {type: array, items: {$ref: "#/components/schemas/Order"}}
                   next: {$ref: "#/components/schemas/OrderId"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/consumers:
+    get:
+      operationId: listConsumers
+      tags: [operator]
+      security: [operator: []]
+      summary: List the consumers of the feed of orders
+      responses:
+        "200":
+          description: Oldest first
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [consumers]
+                properties:
+                  consumers:
+                    type: array
+                    items: {type: object, required: [name], properties: {name: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/consumers/{consumer}:
+    parameters: [$ref: "#/components/parameters/Consumer"]
+    post:
+      operationId: addConsumer
+      tags: [operator]
+      security: [operator: []]
+      summary: Add a consumer, for which archiving then waits
+      description: There can be 32. Adding one again changes nothing.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody: {$ref: "#/components/requestBodies/PayloadOnly"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/consumers/{consumer}/drop:
+    parameters: [$ref: "#/components/parameters/Consumer"]
+    post:
+      operationId: dropConsumer
+      tags: [operator]
+      security: [operator: []]
+      summary: Forget a consumer, and how far it has read
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody: {$ref: "#/components/requestBodies/PayloadOnly"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/consumers/{consumer}/feed:
+    parameters: [$ref: "#/components/parameters/Consumer"]
+    get:
+      operationId: readFeed
+      tags: [operator]
+      security: [operator: []]
+      summary: Read records of all events' orders that the consumer has not acknowledged
+      parameters:
+        - name: limit
+          in: query
+          description: Of records from each group
+          schema: {type: integer, minimum: 1, maximum: 1000, default: 256}
+      responses:
+        "200":
+          description: Store the records, and then acknowledge the receipt
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [records, unread_groups, receipt]
+                properties:
+                  records: {type: array, items: {$ref: "#/components/schemas/FeedRecord"}}
+                  unread_groups:
+                    type: array
+                    description: These gave no page, so their records come later
+                    items: {type: integer}
+                  receipt: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/consumers/{consumer}/acknowledge:
+    parameters: [$ref: "#/components/parameters/Consumer"]
+    post:
+      operationId: acknowledgeFeed
+      tags: [operator]
+      security: [operator: []]
+      summary: Say that the consumer has stored a page
+      description: It is safe to repeat, and needs no key.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [receipt]
+              additionalProperties: false
+              properties:
+                receipt: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/cluster:
@@ -903,8 +1194,8 @@ paths:
 
 components:
   securitySchemes:
-    sale: {type: http, scheme: bearer, description: A line of sale.token}
-    operator: {type: http, scheme: bearer, description: A line of operator.token}
+    sale: {type: http, scheme: bearer, description: 'A token of sale.token. Outside its scopes, it gets 403'}
+    operator: {type: http, scheme: bearer, description: 'A token of operator.token. Outside its scopes, it gets 403'}
 
   parameters:
     Event:
@@ -916,12 +1207,15 @@ components:
         does any request with a key, a cursor or an order's number.
       schema: {type: string}
     Channel: {name: channel, in: path, required: true, schema: {type: string, maxLength: 64}}
+    Consumer: {name: consumer, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9_-]{1,64}$"}}
     Hold: {name: hold, in: path, required: true, schema: {$ref: "#/components/schemas/HoldId"}}
     Order: {name: order, in: path, required: true, schema: {$ref: "#/components/schemas/OrderId"}}
     Key:
       name: Idempotency-Key
       in: header
-      description: Unique within the event, and remembered until the event is archived
+      description: >
+        Unique within the event, and remembered until the event is archived. The cheapest to store
+        is `tessera:CLIENT:COUNTER`, with 32 random lowercase hex digits and a count from 1.
       schema: {type: string, minLength: 1, maxLength: 255}
     DryRun:
       name: dry_run
@@ -1084,12 +1378,33 @@ components:
       description: With `none` an event has no such limit, and a channel has the event's
       anyOf: [$ref: "#/components/schemas/Time", {type: string, enum: [none]}]
     Revision: {type: integer, description: Rises with each change of the event's manifest}
-    SaleState: {type: string, enum: [open, not_open, closed, paused]}
+    SaleState: {type: string, enum: [open, not_open, closed, paused, cancelled]}
     Money: {type: integer, format: int64, minimum: 0, description: In minor units}
     Payload:
       type: string
       description: Up to 16 KiB of your own text. A purchase's is kept with its order.
     PayloadBase64: {type: string, contentEncoding: base64, description: The payload as any bytes}
+
+    BatchItem:
+      type: object
+      required: [path]
+      additionalProperties: false
+      properties:
+        method: {type: string, enum: [GET, POST], default: POST}
+        path: {type: string, description: With the query if there is one}
+        key: {type: string, minLength: 1, maxLength: 255, description: As `Idempotency-Key`}
+        first: {type: boolean, default: false, description: As `Tessera-First-Try`}
+        body: {type: object}
+    BatchAnswer:
+      type: object
+      required: [item, status, body]
+      properties:
+        item: {type: integer, description: "The number of the item's line, from 0"}
+        status: {type: integer}
+        group: {type: integer, description: As `Tessera-Group`}
+        cluster: {type: string, description: As `Tessera-Cluster`}
+        retry_after: {type: integer, description: As `Retry-After`}
+        body: {type: object, description: "The operation's answer, or a problem"}
 
     Answer:
       type: object
@@ -1119,6 +1434,9 @@ components:
                  not_in_hold, reference_taken, unknown_order, not_in_order, cursor_too_old,
                  no_seats, order_refunded, placed_otherwise, sale_open, holds_live, orders_unseen,
                  unknown_channel, mismatch, too_many, name_reused, group_closed, payloads_unseen,
+                 not_in_series, over_series_limit, other_venue, dates_live, other_buyer,
+                 cancelled,
+                 unknown_consumer, feed_unread,
                  invalid_manifest, unauthorized, no_such_path, wrong_method, malformed_http,
                  head_too_large, body_too_large, too_slow, too_many_connections, overloaded,
                  payload_damaged,
@@ -1131,10 +1449,12 @@ components:
         position: {$ref: "#/components/schemas/Decimal"}
         time: {$ref: "#/components/schemas/Time"}
         order: {$ref: "#/components/schemas/OrderId", description: For `order_refunded`}
+        part: {$ref: "#/components/schemas/EventId", description: The date that a package was refused for}
         seats:
           type: array
           description: For `conflict`, every named seat that was not available
           items: {$ref: "#/components/schemas/Seat"}
+        consumer: {type: string, description: For `feed_unread`}
         seats_not_listed:
           type: integer
           description: For `mismatch`, how many of the event's seats a whole venue lacks
@@ -1171,6 +1491,63 @@ components:
           section: {type: string}
           row: {type: string}
           seat: {type: string}
+    Best:
+      type: object
+      required: [count]
+      additionalProperties: false
+      properties:
+        count: {type: integer, minimum: 1, maximum: 62}
+        section: {type: string}
+        tier: {type: string}
+        allow_split: {type: boolean, default: false}
+    Tickets:
+      type: object
+      description: Places that the order still has
+      additionalProperties: false
+      properties:
+        seats: {$ref: "#/components/schemas/SeatLabels"}
+        standing: {$ref: "#/components/schemas/StandingCount"}
+    Version:
+      type: integer
+      description: Of an order's tickets. A seat's rises whenever it changes hands
+    OrderRef:
+      type: object
+      required: [order, version]
+      properties:
+        event: {$ref: "#/components/schemas/EventId"}
+        order: {$ref: "#/components/schemas/OrderId"}
+        version: {$ref: "#/components/schemas/Version"}
+    OrderChanged:
+      allOf: [$ref: "#/components/schemas/Answer"]
+      required: [charged, repaid, difference]
+      properties:
+        charged: {$ref: "#/components/schemas/Money"}
+        repaid: {$ref: "#/components/schemas/Money"}
+        difference: {type: integer, format: int64, description: To charge. Repay it if it is negative}
+        taken: {$ref: "#/components/schemas/OrderRef", description: What the hold became}
+        passed: {$ref: "#/components/schemas/OrderRef", description: The new order of `to`}
+    Wish:
+      type: object
+      required: [event]
+      additionalProperties: false
+      properties:
+        event: {type: string, description: A date's name or ID}
+        seats: {$ref: "#/components/schemas/SeatLabels"}
+        best: {$ref: "#/components/schemas/Best"}
+        standing: {$ref: "#/components/schemas/StandingCount"}
+        channel: {type: string}
+    Parts:
+      type: array
+      description: Of a package. Each has its places while it is held, and then its order in that date
+      items:
+        type: object
+        required: [event, total]
+        properties:
+          event: {$ref: "#/components/schemas/EventId"}
+          order: {$ref: "#/components/schemas/OrderId"}
+          seats: {type: array, items: {$ref: "#/components/schemas/Seat"}}
+          standing: {$ref: "#/components/schemas/Standing"}
+          total: {$ref: "#/components/schemas/Money"}
     Areas:
       type: array
       description: Whole sections or rows
@@ -1254,6 +1631,11 @@ components:
       properties:
         hold: {$ref: "#/components/schemas/HoldId"}
         expires_at: {$ref: "#/components/schemas/Expiry"}
+    Package:
+      allOf: [$ref: "#/components/schemas/Held"]
+      required: [parts]
+      properties:
+        parts: {$ref: "#/components/schemas/Parts"}
     Hold:
       allOf: [$ref: "#/components/schemas/Places"]
       required: [hold, buyer, expires_at]
@@ -1265,6 +1647,7 @@ components:
       allOf: [$ref: "#/components/schemas/Answer"]
       required: [order, total]
       properties:
+        parts: {$ref: "#/components/schemas/Parts"}
         order: {$ref: "#/components/schemas/OrderId"}
         total: {$ref: "#/components/schemas/Money"}
         refunded:
@@ -1275,7 +1658,7 @@ components:
             places: {type: integer}
             amount: {$ref: "#/components/schemas/Money"}
     Order:
-      description: Its places and total are as sold. Refunds change only `refunded`.
+      description: Its places and total are as sold. Refunds and changes add to `refunded` and `passed`.
       allOf: [$ref: "#/components/schemas/Places"]
       required: [order, buyer, reference, purchased_at, refunded]
       properties:
@@ -1285,6 +1668,12 @@ components:
         reference_base64: {type: string, description: All of a reference that is not UTF-8}
         purchased_at: {$ref: "#/components/schemas/Time"}
         refunded: {$ref: "#/components/schemas/Places"}
+        parts: {$ref: "#/components/schemas/Parts"}
+        package: {$ref: "#/components/schemas/OrderId", description: The series' order of which it is a part}
+        version: {$ref: "#/components/schemas/Version"}
+        passed: {$ref: "#/components/schemas/Places", description: What it has passed on}
+        passed_from: {$ref: "#/components/schemas/OrderRef", description: Whose tickets it got. It is then no new sale}
+        replaces: {$ref: "#/components/schemas/OrderRef", description: Whose exchange made it}
         payload: {type: string, description: The purchase's payload if it is UTF-8}
         erased: {type: boolean, description: Its payload has been erased}
         payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
@@ -1315,6 +1704,25 @@ components:
         order: {$ref: "#/components/schemas/OrderId"}
         expires_at: {$ref: "#/components/schemas/Expiry"}
 
+    FeedRecord:
+      type: object
+      description: Its `event` and `id` name it for good, and it never changes
+      required: [id, previous, kind]
+      properties:
+        event:
+          $ref: "#/components/schemas/EventId"
+          description: Absent for a restore of the cluster, which may have lost whole events
+        id: {$ref: "#/components/schemas/Decimal"}
+        previous: {$ref: "#/components/schemas/Decimal", description: "In the same event, or 0"}
+        kind:
+          type: string
+          enum: [purchased, refunded, changed, restored]
+          description: >-
+            A change gives a record for each order that it takes from or makes. `restored` voids the
+            event's records between `previous` and `id`, and has no `time` or `order`.
+        time: {$ref: "#/components/schemas/Time"}
+        order: {$ref: "#/components/schemas/Order", description: "As it was just afterwards, without its payload"}
+
     Counts:
       type: object
       required: [free, held, sold, blocked]
@@ -1340,6 +1748,8 @@ components:
         group: {type: integer, description: Where it is now. It lags a moment behind a move}
         expected_demand: {type: integer}
         archived: {type: boolean}
+        is_series: {type: boolean}
+        series: {$ref: "#/components/schemas/EventId", description: Of which it is a date}
     Tier:
       type: object
       required: [name, price]

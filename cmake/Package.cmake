@@ -19,5 +19,8 @@ set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The C++ client library.")
 # What Dependencies.cmake looks for.
 string(JOIN ", " CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS pkg-config libboost1.81-dev libssl-dev
        libabsl-dev libfmt-dev libxxhash-dev libzstd-dev libtomlplusplus-dev)
+if(TESSERA_IPSEC_MB)
+  string(APPEND CPACK_DEBIAN_LIBRARY_PACKAGE_DEPENDS ", libipsec-mb-dev")
+endif()
 
 include(CPack)

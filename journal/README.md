@@ -53,11 +53,18 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Decision | In |
 |---|---|
 | How to lay out the inventory in memory | [apply-cache-misses](apply-cache-misses.md) |
+| How near the apply thread is to its floor, and its pauses | [apply-floor](apply-floor.md) |
 | Who owns an event's seats, results and residence | [one-owner](one-owner.md) |
+| The pace, who is late, and what is no queue | [one-pace](one-pace.md) |
+| Five groups on separate machines | [five-groups](five-groups.md) |
+| How a date leads to its series, and what a change does to an order | [series](series.md) |
+| Where the feed of orders keeps its records and its readers' places | [order-feed](order-feed.md) |
+| How an event is cancelled | [cancelling](cancelling.md) |
 | How to save the inventory | [inventory-checkpoints](inventory-checkpoints.md) |
-| How to keep every result | [stored-results](stored-results.md) |
+| How to keep every result | [stored-results](stored-results.md), [random-keys](random-keys.md) |
 | How to change an event that sells | [corrections](corrections.md) |
 | How to move an event that sells, and which | [moves](moves.md) |
+| Why the balancer churned | [balancer-churn](balancer-churn.md) |
 | What log time does when clocks that were ahead are set right | [log-time](log-time.md) |
 | How to keep a hold from ending early | [holds-stand-still](holds-stand-still.md) |
 | What the CSV import refuses | [manifest-import](manifest-import.md) |
@@ -67,6 +74,9 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | What to do with events that were stored without decimals | [assumed-decimals](assumed-decimals.md) |
 | How the cluster knows its groups | [roster-of-groups](roster-of-groups.md) |
 | How to keep a written-off group from selling | [enrolment](enrolment.md) |
+| Where zones are written, and what `can-stop` counts | [zones](zones.md) |
+| Where the alerts get sales and a backup's age | [alerts](alerts.md) |
+| What a following backup copies | [following-backup](following-backup.md) |
 | How a backup knows that it is complete | [backup-transport](backup-transport.md) |
 | What identifiers mean after a restore | [restored-identifiers](restored-identifiers.md) |
 
@@ -81,12 +91,14 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | How a replica proves that its disk is its newest | [proof-in-memory](proof-in-memory.md) |
 | Why a proof that stayed behind on a machine does not count | [stale-proofs](stale-proofs.md) |
 | How to keep any number of old copies from acting | [lines-of-stays](lines-of-stays.md) |
+| Where a container keeps its mark and its proof | [containers](containers.md) |
 | When set-aside files may go | [set-aside-files](set-aside-files.md) |
 | How a forgotten vote is kept from counting twice | [late-votes](late-votes.md) |
 | Why random seeds missed their time limits | [slow-seeds](slow-seeds.md) |
 | How repairs and transfers share a link | [one-pull-window](one-pull-window.md) |
 | How replicas notice that they differ | [divergence](divergence.md) |
-| How to write checkpoints once | [checkpoint-files](checkpoint-files.md), [volumes](volumes.md) |
+| How to write checkpoints once | [checkpoint-files](checkpoint-files.md), [volumes](volumes.md), [checkpoint-pace](checkpoint-pace.md) |
+| Why purchases had a long tail | [checkpoint-tails](checkpoint-tails.md) |
 | How to keep recent clients and results off the disk | [warm-results](warm-results.md) |
 | How to read the state at a start | [start-up](start-up.md), [side-by-side](side-by-side.md), [start-after-a-cut](start-after-a-cut.md) |
 
@@ -95,6 +107,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Decision | In |
 |---|---|
 | How to move and seal datagrams | [udp-path](udp-path.md) |
+| What a byte costs from the socket to the disk, and why the mark stays on its path | [one-pass](one-pass.md) |
 | When to resolve names, and where answers leave from | [names-and-addresses](names-and-addresses.md) |
 | How to find a path's size | [narrow-paths](narrow-paths.md) |
 | How to keep dead machines from filling a socket | [dead-machines](dead-machines.md) |
@@ -108,7 +121,10 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Its threads and its parser | [gateway](gateway.md) |
 | How its threads share one client for each group | [gateway-senders](gateway-senders.md) |
 | Where its processor time goes | [gateway-cost](gateway-cost.md) |
+| How the clients for TypeScript and Python batch, retry and make keys | [web-clients](web-clients.md) |
 | How its memory is bounded | [gateway-memory](gateway-memory.md) |
+| HTTP/2, batches, overload and public maps | [gateway-http2](gateway-http2.md) |
+| How keys are rotated, and how tokens get scopes | [keys-and-tokens](keys-and-tokens.md) |
 
 ## Tests and tools
 
@@ -133,6 +149,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Which figures did the manual of 0.2.0 give? | [figures-of-0.2.0](figures-of-0.2.0.md) |
 | What did the fixes of 0.2.0 cost? | [cost-of-the-fixes](cost-of-the-fixes.md) |
 | What limits one machine? | [one-machine](one-machine.md) |
+| What does an hour under faults show? | [an-hour](an-hour.md) |
 | Where does a replica's processor time go? | [processor-time](processor-time.md) |
 | What makes the slow seconds on separate machines? | [spikes](spikes.md) |
 | Why don't 20 groups answer four times what five do? | [growth](growth.md) |
@@ -155,7 +172,12 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Fifteenth | [independent-check-15](independent-check-15.md) | |
 | Sixteenth | [independent-check-16](independent-check-16.md) | |
 | Seventeenth | [independent-check-17](independent-check-17.md) | |
+| Eighteenth | [independent-check-18](independent-check-18.md) | |
+| Nineteenth | [independent-check-19](independent-check-19.md) | |
+| Twentieth | [independent-check-20](independent-check-20.md) | |
 | Those for 0.4.0, and where the refused work is kept | [independent-check-21](independent-check-21.md), [independent-check-22](independent-check-22.md), [independent-check-23](independent-check-23.md), [independent-check-24](independent-check-24.md) | |
+
+[A first use from the manual alone](newcomer.md) tried the features of fc98a52f.
 
 ## Bugs
 
@@ -164,11 +186,14 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 
 | Bug | In |
 |---|---|
+| An exchange that took effect was called not done (partly open) | [retry-meets-an-archived-date](bugs/retry-meets-an-archived-date.md) |
+| A key without a draw ran twice across the switch | [key-without-a-draw-runs-twice](bugs/key-without-a-draw-runs-twice.md) |
 | Seats on opposite sides were sold as a pair | [opposite-sides-are-sold-as-a-pair](bugs/opposite-sides-are-sold-as-a-pair.md) |
 | A request ran twice across a restore and a second switch | [strand-id-runs-twice-after-a-restore](bugs/strand-id-runs-twice-after-a-restore.md) |
 | A spare that 0.2.0 restored gave out a lost cursor | [older-spare-takes-a-lost-cursor](bugs/older-spare-takes-a-lost-cursor.md) |
 | A program of 0.2.0 said "not done" to a retry (partly open) | [older-program-disowns-a-retry](bugs/older-program-disowns-a-retry.md) |
 | The other finds of the fifteenth and seventeenth checks | [what-two-checks-left](what-two-checks-left.md) |
+| The finds that were still open before 0.3.0 | [open-bugs](open-bugs.md) |
 | An older `add-group` founded a group that did not wait | [older-add-group-founds-a-group-that-does-not-wait](bugs/older-add-group-founds-a-group-that-does-not-wait.md) |
 | A rounded number merged two buyers | [rounded-buyer-number-is-accepted](bugs/rounded-buyer-number-is-accepted.md) |
 | A body without a length made a refund whole | [late-body-makes-a-refund-whole](bugs/late-body-makes-a-refund-whole.md) |
@@ -442,6 +467,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | `vouch` called a whole copy of a growing segment cut short | [record9-3](bugs/record9-3-vouch-overwrites-the-filler-and-calls-the-log-cut-short.md) |
 | Statuses that waited through a pause made a false step of the clocks | [record9-4](bugs/record9-4-statuses-that-waited-in-a-pause-make-a-false-step.md) |
 | A replaced machine that ran on kept a rebooted learner waiting for good | [replaced-machine-keeps-a-rebooted-learner-waiting](bugs/replaced-machine-keeps-a-rebooted-learner-waiting.md) |
+| A target that restarted in mid-copy ran old keys again | [restart-in-mid-copy-forgets-old-keys](bugs/restart-in-mid-copy-forgets-old-keys.md) |
 | A test's restored cluster lost a port | [restored-test-cluster-lost-its-port](bugs/restored-test-cluster-lost-its-port.md) |
 | A retired replica that was killed, or whose disk was full, kept its payloads | [retired-replica-keeps-its-files](bugs/retired-replica-keeps-its-files.md) |
 | A retried refusal has other words after an upgrade | [retried-refusal-across-an-upgrade](bugs/retried-refusal-across-an-upgrade.md) |

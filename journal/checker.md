@@ -43,3 +43,48 @@ passed a 40,000-call run together. Neither 120 million nor 1.2 billion calls wer
   every kind of result and every status but `cursor_too_old`.
 - The first version let `id_reused` carry either the original's stamp or a later one. The service
   always gives the later one, so the check now demands it.
+
+## Ten minutes at the full rate (0.3.0)
+
+That is 1.2 billion calls, and an hour of one group is 1.4 billion, of which 200 million go to one
+event. A call took 48 bytes in the record, and about 130 more while its event was replayed, so that
+event needed 36 GB.
+
+| Option | Verdict |
+|---|---|
+| Check replaced events during the run | Not built. It takes the generator's cores, and does nothing for an event that is never replaced |
+| Sort each event on disk | Not needed. A thread records its answers almost in log order, so a chunk covers a short stretch |
+| Merge the chunks by their least position, and open each only when the replay gets there | Built. It holds about one chunk for each thread that recorded |
+| Keep every ID, to find repeats | 16 random bytes a call with the payload's mark, which cannot be compressed, and a second sort of everything |
+| Keep only the IDs that can come again | Built. The generator picks the candidates for repeats as it sends them, so 97% of calls are known to be their ID's only try |
+
+The other 3% are joined by ID first, in parts by the ID's hash if they are over 16 MiB. Chunks on
+disk are compressed, and their room is given back as they are read.
+
+**Is it as strict?** Every test of a wrong history now runs twice: as before, and as a long run is
+checked, from three recorders, on disk, without the single tries' IDs and in many parts. One case
+differs, and needs the client library to give two requests one ID. If the group then answers
+`id_reused` or the first result, the check used to pass and now fails. If the group also runs both,
+the check used to fail, and now passes if both answers are right for separate requests.
+
+| Record, on three busy cores | Bytes a call, plain; on disk | Check | Peak memory |
+|---|---|---|---|
+| Made up: one event, 202 million refusals with random keys, 25 recorders | 22; 10 | 76 s | 2.2 GB |
+| Real: ten minutes at 100,000 a second, 961 events | 29; 20 | 29 s | 1.6 GB |
+
+The first had one flaw of each of the seven kinds planted in it, among them a repeat at the very end
+of a call from the very start. It found all seven and nothing else. Its disk use only fell during
+the check. 1.2 billion calls were not run. By the second row they are 24 GB and 30 core-minutes,
+divided among the machines.
+
+### What to replace events at
+
+With the rate and the venues both cut to a fortieth, and 400 events, for three minutes:
+
+| `replace_at_sold` | 0.05 | 0.15 | 0.3 | 0.6 |
+|---|---|---|---|---|
+| Requests that changed state, in the worst minute | 79% | 74% | 71% | 67% |
+
+The real run above was a quarter of one group's load, on one replica, at 0.5. The replica's directory stayed
+between 460 and 840 MB from the first minute on, with a log of 256 MB. So archiving does give the
+room back, and the full rate should need under 2.5 GB beside the log.

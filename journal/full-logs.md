@@ -61,3 +61,30 @@ writes might shorten it, at the price of longer syncs at every load. They were n
 ## With the cold segments undone
 
 1153fa8 and fa29036 in turn: purchases' p99 was 54, 53 and 53 ms against 129, 158 and 99, with 82, 77 and 74% answered against 81, 75 and 78.
+
+## Rations: when the disk cannot take the purchases at all
+
+**The problem.** `bought.toml` at 200,000 a second with payloads of 8,000 bytes gave three elections and a silence of 0.9 s, with no fault.
+A checkpoint writes 256 KiB at a time and the log writes all that it has, so the log starves the checkpoint until it is full. Then it takes nothing until the checkpoint ends.
+The leader handed over after 500 ms of that, to a replica whose log was as full. `OverloadedDisks` gives the simulator's log and checkpoints one rate of bytes. On disks of 1 MiB/s with logs of 4 MiB, it showed silences of 4.4 to 6.8 s and up to three elections.
+
+**The change.** The room that is left as a checkpoint begins comes free along a curve that never reaches the budget. Each status carries that ration, and the leader orders within its own and a quorum's.
+Each status also carries how long the sender's checkpoints take, and the leader hands over only if its own take three times as long as a quorum's. That replaced the timer for a full log, and its exception for slow commits.
+Tracing found two more causes:
+
+- Payloads are logged later in the turn than their entries. So a leader with one byte of room ordered its whole pool, and logs reached twice their budget. It now counts the bytes that it orders.
+- A leader that is short of room drops bodies from its pool, and followers offer them again. It took that for deafness. It now judges its link only while nothing waits for room.
+
+| Option | Longest silence in the simulator, with a leader whose disk is quick | On real processes, one run each |
+|---|---|---|
+| Each replica keeps to its own ration | 3.5 to 4.0 s (1 MiB/s). The leader runs ahead, and followers gulp the backlog | |
+| And a follower's wait for room counts as a queue | 0.4 to 0.9 s (8 MiB/s). Entries are too large for a thin ration | |
+| Each keeps to its own, and the leader to a quorum's | 0.1 to 0.2 s | 183 ms. Two followers lag, so a third of the median waits for a keeper, and they catch up in bulk |
+| Followers take what is ordered, and one body may always be under way | 3.0 to 3.2 s. That one body fills their logs | 62 ms, and 6% waits for a keeper |
+| The same, with one such body in each election timeout (kept) | Under 0.5 s (6 MiB/s) | |
+
+The real runs shared their processors with compilers, so their rates say little. Each still had one or two hand-overs: for deafness in the first, and for a crowded link in the second.
+The kept option has yet to be run on a quiet machine, and so has the on-sale.
+
+**What is left.** A log may have 48 MiB unsynced, or a quarter of its budget. A disk that needs a second for that still falls silent for as long, and one that needs half a second reached 0.8 s.
+A leader whose own log trails a quorum's by an election timeout still hands over, as it should: with a disk a quarter slower that happened on one seed in three, and answers rose by a third.

@@ -64,6 +64,24 @@ the number of bodies was the same.
 | Fewer, larger clients | Worse here. Fifty had a p99 of 135 ms at 5,000,000/s, against 24.7 for 75, though two minutes later. At 8,400,000/s each sent 537 MB/s from one thread, and the generator fell behind |
 | Send each event's buyers to a few clients, so that a client talks to few groups | Not built. It is the web tier's choice, and would keep bodies as large as with five groups |
 
+## The balancer was a third suspect
+
+We found later that [it took a stall for a change of demand](balancer-churn.md). In a model, stalls that left the busiest of five groups at 1.2 times the mean left the busiest of twenty at 1.8.
+The runs above had no balancer yet, but those of d131133 had.
+
+## What four times the clients cost 0.3.0
+
+Twenty groups need four times the clients, and every group hears from all of them. One local group shows that alone: `onsale.toml` at 180,000 a second for 6 s, on 32 cores, three runs each.
+
+| Clients | p50 (ms) | p99 (ms) | Bodies/s | Through relays | Replicas' processor time (s) |
+|---|---|---|---|---|---|
+| 50 | 4.5 to 4.9 | 8.4 to 10.8 | 17,000 to 18,000 | None | 26 to 28 |
+| 150 | 5.7 to 6.5 | 10.2 to 14.1 | 35,000 to 40,000 | None | 32 to 35 |
+| 200 | 5.6 to 6.9 | 13.9 to 17.9 | 43,000 to 53,000 | 99% | 32 to 34 |
+
+So 200 clients alone cost 1.6 times the p99, where the goal for twenty groups allows 1.5. Past 160 they send through relays, which may be much of the last step. We did not separate the two, and changed nothing.
+Keep to 160 clients, or give each group a pool of gateways.
+
 ## Wrong guesses
 
 - **That the hosts limit the sum of the traffic.** The floor's fall looked like that. But five groups alone, at a third of

@@ -1,7 +1,7 @@
 # The twelfth independent check
 
 An outside tester (a model), which wrote none of the code, recorded what clients sent and got at 54cb30c3, through gateways and relays, and checked each record against a model of the manual.
-It started from the recorder of the earlier checks. [Its changes](independent-check-12.patch) have a reason each. They follow the documented changes to the feed, drop every excuse,
+It started from the recorder of the earlier checks. Its changes (`journal/independent-check-12.patch` at cd0e6771) have a reason each. They follow the documented changes to the feed, drop every excuse,
 add archives, renames, drains and retirements, and check rolling restarts in rushes again. The checker still catches all 21 forged records.
 
 | Runs | Tries | Replayed against the model | Faults | Moves | Drains | Retirements | Archives |

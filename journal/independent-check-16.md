@@ -3,7 +3,7 @@
 An outside tester (a model), which wrote none of the code, recorded what clients sent and got through two gateways while replicas and gateways failed.
 It checked each record against a model of the manual that shares no code with Tessera. **No record showed a lost sale, a double sale, a wrong answer or a leak.**
 
-[Its changes](independent-check-16.patch) apply to the earlier `operations` recorder, with `git apply`. They add the upgrade, reads of orders, damage, outages and the new rule for holds.
+Its changes (`journal/independent-check-16.patch` at cd0e6771) apply to the earlier `operations` recorder, with `git apply`. They add the upgrade, reads of orders, damage, outages and the new rule for holds.
 
 ```sh
 export TESSERA=/path/to/new/tessera TESSERA_PREVIOUS=/path/to/620845a/tessera

@@ -37,3 +37,46 @@ flights, since a retry comes 100 ms after its request. It has not been repeated 
 
 The demo still filled two contended cores at 1,200 requests/s (1.73 for the replicas), because
 nothing is batched at that rate. At 400 a core they used 1.60, with a p50 of 14 ms.
+
+## A cheaper generator (0.3.0)
+
+A generator fell behind in every run at 2,000,000 a second. The aim was 2 µs a request for the
+generator and the library together. **It was missed by a factor of three.** On an idle 32-core AMD
+machine without AVX-512, with one group, 48 clients, 1,472-byte datagrams and the logs in memory:
+
+| Offered a second | Threads | µs a request | p99 lag, ms |
+|---|---|---|---|
+| 400,000, before | 16 | 12.9, 13.9 | 0.7 |
+| 400,000 | 8 | 8.8, 9.8 | 0.7 |
+| 800,000 | 6 | 6.5 | 47, void |
+| 1,200,000, of which the group shed 40% | 16 | 6.5, 6.7 | 1.8, 1.9 |
+| The same | 8 | 5.6 | 19, void |
+
+In a third round the host withheld the processors. It gave 13.6 µs before and 10.6 after, and its run at
+1,200,000 was void, at 15 ms; the earlier build's only run at that rate just passed, at 9.95.
+The later build also has the quicker cipher, and parity.
+
+Of the 6.5 µs at 800,000, SHA-256 takes 0.9, the kernel's copies 0.6 and AES 0.4, so those alone fill
+the 2 µs. The rest of the kernel takes 1.2, and our own code 2.4, with no function over 0.2.
+
+What each change gained is from profiles on a crowded machine with AVX-512, as a share of the thread:
+
+| Change | Before | After |
+|---|---|---|
+| A body's payloads are hashed side by side (553 ns each alone, 230 in 16 lanes, 390 in two) | 15% | 10% |
+| They are copied once into the body, not twice | | Not measurable |
+| A body's open calls are neighbours, and fetch each other into the cache | 10% | 3% |
+| Follow-ups wait in a list for each millisecond, not in one heap | 2.9% | 1.7% |
+| Commands' buffers are reused, with more fetching ahead | | 3% less in all |
+| 3 threads in place of 16, at 400,000 | 10.5 µs | 7.3 µs, void |
+
+Not done: the library's one `getentropy` for each burst costs 3 to 4%, but is what tells copies of a
+process apart. Handing a client its requests just as its body is due would keep everything in the
+cache, but the library would then see another load than callers give it.
+
+**Pauses.** Timing each turn of the loop by the thread's own clock showed no periodic pause and next
+to no page faults. Long turns had much to do, after the thread had been kept waiting, apart from three of 3 to 6 ms
+in polls that only sent. On the idle machine each second's greatest lag is 2 to 6 ms, and the cause was not traced.
+
+**Wrong guess.** I took the crowded machine's 7 µs to be twice an idle one's, and gave each thread
+100,000 requests a second. The idle machine was no quicker. A thread now gets 50,000.

@@ -25,6 +25,23 @@ TEST(MoveSeeds, ToursAmidBackupsAndRetirementsPass) {
     EXPECT_EQ(run_move_seed(seed, 0, Plot::kTour).violation, std::nullopt) << seed;
 }
 
+TEST(MoveSeeds, CancelledEventsStaySoThroughMovesAndBackups) {
+  for (uint64_t seed = 1; seed <= 8; ++seed)
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kCancellations).violation, std::nullopt) << seed;
+}
+
+TEST(MoveSeeds, ASeriesMovesWholeWhileItsDatesChange) {
+  reached_marks().clear();
+  for (uint64_t seed = 1; seed <= 60; ++seed)
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kSeries).violation, std::nullopt) << seed;
+  EXPECT_TRUE(reached("date joins a move late"));
+}
+
+TEST(MoveSeeds, AConsumerGetsEveryOrderAmidMovesBackupsAndRetirements) {
+  for (uint64_t seed = 1; seed <= 30; ++seed)
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kFeed).violation, std::nullopt) << seed;
+}
+
 TEST(MoveSeeds, EnrolmentWinsAndLosesAgainstWriteOffs) {
   reached_marks().clear();
   for (uint64_t seed = 1; seed <= 40; ++seed)
@@ -73,6 +90,7 @@ struct Bug {
   const char* name;
   const char* check;
   Plot plot = Plot::kBustle;
+  uint64_t first_seed = 1;  // For a bug that makes runs long: one that is known to show it.
   friend void PrintTo(const Bug& bug, std::ostream* out) { *out << bug.name; }
 };
 
@@ -80,7 +98,9 @@ class PlantedMoveBug : public testing::TestWithParam<Bug> {};
 
 TEST_P(PlantedMoveBug, IsCaught) {
   const PlantedBug bug(GetParam().name);
-  for (uint64_t seed = 1; seed <= 2000; ++seed) {
+  constexpr uint64_t kSeeds = 2000;
+  uint64_t seed = GetParam().first_seed;
+  for (uint64_t tried = 0; tried < kSeeds; ++tried, seed = seed % kSeeds + 1) {
     const Outcome outcome = run_move_seed(seed, 0, GetParam().plot);
     if (outcome.violation.value_or("").starts_with(GetParam().check)) return;
   }
@@ -94,7 +114,7 @@ constexpr auto kBugs = std::to_array<Bug>({
     {"target_forgets_arrival", "one seller"},
     {"target_ignores_epoch", "the inventory cannot read"},
     {"source_ignores_epoch", "one seller"},
-    {"elsewhere_stored", "backup"},
+    {"elsewhere_stored", "backup", Plot::kBustle, 71},
     {"no_position_lead", "model"},
     {"no_time_floor", "model"},
     {"freeze_ages_holds", "model"},

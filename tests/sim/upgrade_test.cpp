@@ -137,6 +137,12 @@ TEST(UpgradeSeeds, PassWithMixedReleases) {
   }
 }
 
+TEST(UpgradeSeeds, PassThoughTheSwitchIsAskedForBeforeTheFirstEntry) {
+  for (const uint64_t seed : {795, 1202, 1386}) {
+    EXPECT_EQ(run_seed(seed, 0, {.upgrade = true}).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
 TEST(UpgradeSeeds, PassWhileEventsMove) {
   for (uint64_t seed = 1; seed <= 40; ++seed) {
     EXPECT_EQ(run_move_seed(seed, 0, Plot::kUpgrade).violation, std::nullopt) << "seed " << seed;

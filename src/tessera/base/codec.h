@@ -18,6 +18,9 @@
 // it names how many it had in kFirstFields. While the added ones are all zero or empty, its bytes
 // are as before. Otherwise its tag has kExtendedTag set, and the next byte counts the added fields
 // that are there. A reader fails on those that it does not know.
+//
+// A struct that is already stored in lists can gain one last field if it ended with a bool, by
+// declaring FlaggedTail. The bool's byte has 2 added if that field is not empty, and so follows.
 #pragma once
 
 #include <algorithm>
@@ -49,6 +52,10 @@ concept Growable = requires {
 template <class T>
 concept Extended = requires {
   T::kFirstFields;
+};
+template <class T>
+concept Flagged = requires {
+  typename T::FlaggedTail;
 };
 template <class T>
 concept Blob = std::same_as<T, Bytes> || std::same_as<T, ByteView> ||
@@ -170,6 +177,18 @@ class Writer {
   }
 
   template <class T>
+  uint8_t* put_flagged(uint8_t* at, const T& value) {
+    constexpr size_t kFlag = boost::pfr::tuple_size_v<T> - 2;
+    boost::pfr::for_each_field(value, [&](const auto& field, auto place) {
+      if (place < kFlag) at = this->put_one(at, field);
+    });
+    const auto& tail = boost::pfr::get<kFlag + 1>(value);
+    const bool has_tail = tail != std::remove_cvref_t<decltype(tail)>{};
+    at = put_one(at, static_cast<uint8_t>(int{boost::pfr::get<kFlag>(value)} + (has_tail ? 2 : 0)));
+    return has_tail ? put_one(at, tail) : at;
+  }
+
+  template <class T>
   uint8_t* put_contents(uint8_t* at, const T& value) {
     if constexpr (std::is_enum_v<T>) {
       at = put_one(at, static_cast<std::underlying_type_t<T>>(value));
@@ -196,6 +215,8 @@ class Writer {
           value);
     } else if constexpr (codec::Growable<T> && codec::Extended<T>) {
       at = put_fields(at, value, fields_in_use(value));
+    } else if constexpr (codec::Flagged<T>) {
+      at = put_flagged(at, value);
     } else if constexpr (!std::is_empty_v<T>) {
       boost::pfr::for_each_field(value, [&](const auto& field) { at = this->put_one(at, field); });
     }
@@ -299,8 +320,10 @@ class Reader {
   void get_growable(T& value) {
     const ByteView contents = take(get_varint());
     if constexpr (codec::Raw<T>) {
-      std::ranges::copy(contents.first(std::min(contents.size(), sizeof value)),
-                        reinterpret_cast<uint8_t*>(&value));
+      auto* const bytes = reinterpret_cast<uint8_t*>(&value);
+      if (contents.size() >= sizeof value)
+        return void(std::memcpy(bytes, contents.data(), sizeof value));
+      std::ranges::copy(contents, bytes);
     } else if constexpr (!std::is_empty_v<T>) {
       Reader fields(contents);
       boost::pfr::for_each_field(value, [&fields](auto& field) {
@@ -308,6 +331,20 @@ class Reader {
       });
       if (!fields.ok_) fail();
     }
+  }
+
+  template <class T>
+  void get_flagged(T& value) {
+    constexpr size_t kFlag = boost::pfr::tuple_size_v<T> - 2;
+    boost::pfr::for_each_field(value, [this](auto& field, auto place) {
+      if (place < kFlag) this->get_one(field);
+    });
+    uint8_t flags = 0;
+    get_integer(flags);
+    if (flags > 3) fail();
+    boost::pfr::get<kFlag>(value) = flags % 2 == 1;
+    auto& tail = boost::pfr::get<kFlag + 1>(value) = {};
+    if (flags >= 2) get_one(tail);
   }
 
   template <class T>
@@ -341,6 +378,8 @@ class Reader {
       uint8_t tag = 0;
       get_integer(tag);
       get_alternative(value, tag, std::make_index_sequence<std::variant_size_v<T>>());
+    } else if constexpr (codec::Flagged<T>) {
+      get_flagged(value);
     } else if constexpr (!std::is_empty_v<T>) {
       boost::pfr::for_each_field(value, [this](auto& field) { this->get_one(field); });
     }

@@ -13,6 +13,10 @@ struct Digest {
   using RawEncoding = void;
   std::array<uint64_t, 3> words{};
   auto operator<=>(const Digest&) const = default;
+  // The default calls memcmp.
+  bool operator==(const Digest& other) const {
+    return words[0] == other.words[0] && words[1] == other.words[1] && words[2] == other.words[2];
+  }
 };
 
 Digest digest_of(ByteView bytes);

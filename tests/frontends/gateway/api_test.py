@@ -22,6 +22,12 @@ class Operations(ClusterTest):
         self.operate()
         self.import_venue()
         self.correct()
+        self.sell_tour()
+        self.follow_orders()
+        self.assertEqual(self.sale.batch([{"path": "/v2"}])[0]["status"], 404)
+        event = self.create()
+        with self.gateway("--public-events", self.publish(event)) as (caller, _):
+            caller.get(event.replace("events", "public") + "/seat-map")
         promised = {
             (operation["operationId"], status)
             for operation in contract.OPERATIONS.values()
@@ -29,6 +35,36 @@ class Operations(ClusterTest):
             if status != "default"
         }
         self.assertEqual(promised - contract.succeeded, set())
+
+    def follow_orders(self) -> None:
+        operator, books = self.operator, "/v1/consumers/books"
+        self.assertEqual(operator.get(f"{books}/feed").problem,
+                         (404, "unknown_consumer", "not_done"))
+        self.assertIn("a-z", operator.post("/v1/consumers/my%20books")["detail"])
+        operator.post(books)
+        self.assertEqual(operator.get("/v1/consumers")["consumers"], [{"name": "books"}])
+        self.assertEqual(self.sale.get(f"{books}/feed").status, 403)
+        self.assertEqual(operator.get(f"{books}/feed?limit=0").status, 400)
+        kinds = set()
+        while (page := operator.get(f"{books}/feed?limit=3"))["records"] or page["unread_groups"]:
+            kinds |= {record["kind"] for record in page["records"]}
+            receipt = {"receipt": page["receipt"]}
+            cut = {"receipt": page["receipt"][:-2]}
+            self.assertEqual(operator.post(f"{books}/acknowledge", cut).status, 400)
+            self.assertEqual(operator.post("/v1/consumers/mail/acknowledge", receipt).status, 400)
+            self.assertEqual(operator.post(f"{books}/acknowledge", receipt).status, 200)
+        self.assertLessEqual({"purchased", "changed"}, kinds)
+        empty = {"receipt": page["receipt"]}
+        self.assertEqual(operator.post(f"{books}/acknowledge", empty).status, 200)
+        operator.post(f"{books}/drop")
+
+    def sell_tour(self) -> None:
+        self.operator.post("/v1/series", {"name": "tour"})
+        part = {"event": self.create(series="tour").rpartition("/")[2], "best": {"count": 2}}
+        held = self.sale.post("/v1/events/tour/packages", {"buyer": "1", "parts": [part]})
+        self.sale.post(f"/v1/events/tour/holds/{held['hold']}/purchase")
+        self.sale.post(f"/v1/events/{part['event']}/orders/ord_1/change",
+                       {"pass_on": {"seats": seats(1)}, "to": "2"})
 
     def sell(self) -> None:
         sale, event = self.sale, self.create(group=1)
@@ -96,6 +132,7 @@ class Operations(ClusterTest):
         self.assertEqual(self.sale.post(f"{event}/holds", wanted)["code"], "paused")
         operator.post(f"{event}/resume")
         self.assertEqual(self.sale.post(f"{event}/holds", wanted, "k").status, 201)
+        self.assertEqual(operator.post(f"{event}/cancel", {})["places"], 0)
         for _ in range(2):
             self.assertEqual(operator.post(f"{event}/archive", {"force": True}).status, 200)
         self.assertEqual(operator.get(event).problem, (410, "event_archived", "not_done"))

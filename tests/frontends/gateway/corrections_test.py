@@ -124,6 +124,10 @@ class Corrections(ClusterTest):
         added = post("/v1/events/opera/seats", {"manifest": joined("AB")}, "more")
         self.assertEqual(post("/v1/events/opera/imports", sheet("AB"), "more").text, added.text)
         self.assertEqual(post("/v1/events/opera/imports", sheet("ABC"))["added_seats"], 4)
+        self.assertEqual(post("/v1/events/opera/imports", sheet("A"), "more")["code"], "id_reused")
+        post("/v1/imports?name=ballet", sheet("A"), "ballet")
+        again = post("/v1/imports?name=ballet&expected_demand=7", sheet("A"), "ballet")
+        self.assertEqual(again["code"], "id_reused")
 
     def test_a_spreadsheet_keeps_wheelchair_places_from_the_best_two(self) -> None:
         sheet = ("Section,Row,Seat,Price,Accessible,Channel\nS,A,1,5,yes,\nS,A,2,5,yes,\n"

@@ -1,9 +1,8 @@
-"""Runs each program of examples/ as its own comment says to."""
+"""Runs the examples for curl and C++. tests/clients runs the others."""
 
 import json
 import os
 import subprocess
-import sys
 import unittest
 from typing import Any
 
@@ -36,15 +35,6 @@ class Examples(ClusterTest):
         self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
         order = json.loads(done.stdout.splitlines()[-1])
         self.assertEqual((len(order["seats"]), order["payload"]), (2, "Ada Lovelace"))
-
-    def test_python(self) -> None:
-        self.check_sells(sys.executable, EXAMPLES / "sell.py")
-
-    def test_typescript(self) -> None:
-        built = self.run_example("tsc", "--strict", "--target", "es2022", "--moduleResolution",
-                                 "node", "--outDir", self.folder, EXAMPLES / "sell.ts")
-        self.assertEqual(built.returncode, 0, built.stdout)
-        self.check_sells("node", self.folder / "sell.js")
 
     def test_cpp(self) -> None:
         self.check_sells(BIN / "sell_example", self.folder / "cluster.toml")

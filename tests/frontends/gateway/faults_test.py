@@ -69,6 +69,37 @@ class Faults(ClusterTest):
             self.assertEqual(settle([cold], holds, "second").status, 201)
         self.assertEqual(self.sale.get(event)["total"]["held"], 2)
 
+    def test_an_event_source_is_told_to_come_back_in_an_outage(self) -> None:
+        event = self.create(group=1)
+        with self.gateway("--call-timeout-ms", 300) as (caller, _), self.without_majority(1), \
+                closing(caller.connect()) as viewer:
+            viewer.request("GET", f"{event}/changes/stream", None,
+                           caller.headers() | {"Last-Event-ID": "0"})
+            answer = viewer.getresponse()
+            self.assertEqual((answer.status, answer.headers["Content-Type"], answer.read()),
+                             (200, "text/event-stream", b"retry: 1000\n"))
+
+    def test_a_silent_group_leaves_room_for_the_others(self) -> None:
+        event, elsewhere = self.create(group=1), self.create(group=0)
+        item = {"path": f"{event}/holds", "body": ONE_PLACE}
+        # Each batch's first line is answered once all of its items have started.
+        batch = "\n".join(map(json.dumps, [item] * 999 + [{"path": "/v2"}]))
+        with self.gateway("--call-timeout-ms", 120_000, threads=1) as (caller, child), \
+                ExitStack() as peers:
+            settle([caller], f"{event}/holds", "warm")
+            with self.without_majority(1):
+                for _ in range(40):
+                    peer = peers.enter_context(closing(caller.connect()))
+                    peer.request("POST", "/v1/batch", batch, caller.headers())
+                    peers.enter_context(peer.getresponse()).readline()
+                retry, first, other = caller.batch([
+                    item | {"key": "a"}, item | {"key": "b", "first": True},
+                    item | {"path": f"{elsewhere}/holds"}])
+                child.kill()
+        self.assertEqual([line["status"] for line in (retry, first, other)], [429, 429, 201])
+        self.assertEqual([line["body"]["outcome"] for line in (retry, first)],
+                         ["unknown", "not_done"])
+
     def test_overload_is_shed_with_429(self) -> None:
         manifest = small_manifest()
         manifest["pools"][0]["capacity"] = 1_000_000

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <boost/json/parse.hpp>
+
 #include "tessera/frontends/gateway/events.h"
 #include "tessera/frontends/gateway/problems.h"
 #include "tessera/frontends/gateway/target.h"
@@ -78,7 +80,7 @@ TEST(Problems, OverloadIs429WithRetryAfter) {
       to_response(problem_of({.outcome = Outcome::kUnknown, .cause = Cause::kShed}));
   EXPECT_EQ(response.status, 429);
   EXPECT_EQ(response.headers.back().name, "Retry-After");
-  EXPECT_EQ(json::parse(response.body).at("outcome"), "unknown");
+  EXPECT_EQ(boost::json::parse(response.body).at("outcome"), "unknown");
 }
 
 TEST(Problems, AKeyedWriteThatWasNotSentIsStillUnknown) {

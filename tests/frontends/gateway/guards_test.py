@@ -4,6 +4,7 @@ import calendar
 import json
 import re
 import shutil
+import signal
 import socket
 import ssl
 import time
@@ -205,6 +206,56 @@ class Guards(ClusterTest):
                     peer.shutdown(socket.SHUT_WR)
                     while got := peer.recv(4096):
                         self.assertFalse(got.endswith(b":\n\n"), "it went on with heartbeats")
+
+    def test_viewers_leave_places_for_sales(self) -> None:
+        stream = f"{self.event}/changes/stream"
+        with self.gateway("--max-connections", 8) as (caller, _), ExitStack() as peers:
+            for _viewer in range(7):
+                peers.enter_context(caller.stream(stream))
+            self.assertEqual(caller.get(self.event)["code"], "too_many_connections")
+            with closing(caller.connect()) as buyer:
+                for method, path, body, status in [
+                    ("POST", f"{self.create()}/holds", '{"buyer":1,"best":{"count":1}}', 201),
+                    ("GET", self.event, None, 200), ("GET", stream, None, 429)
+                ]:
+                    buyer.request(method, path, body, caller.headers())
+                    with buyer.getresponse() as response:
+                        self.assertEqual(response.status, status)
+                        response.read()
+
+    def test_a_slow_upload_gets_its_refusal(self) -> None:
+        with connect(self.sale) as peer:
+            peer.sendall(b"POST /v1/imports HTTP/1.1\r\nHost: t\r\nContent-Length: 50000\r\n\r\n")
+            for _piece in range(50):
+                peer.sendall(b"x" * 1000)
+                time.sleep(0.04)
+            self.assertEqual(refusal(read_to_end(peer)), (401, "unauthorized"))
+
+    def test_http_1_0_has_no_interim_answers_and_no_request_after_chunks(self) -> None:
+        head = self.head.replace(b"HTTP/1.1", b"HTTP/1.0")
+        for rest in (b"Expect: 100-continue\r\nContent-Length: 2\r\n\r\n{}",
+                     b"Connection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"):
+            self.assertEqual(refusal(self.send(head + rest + HEALTH)), (400, "invalid"))
+
+    def test_sighup_renews_tokens_and_the_certificate(self) -> None:
+        keys = shutil.copytree(self.folder / "keys", self.folder / "renewed-keys")
+        with self.gateway(*self.make_certificate()[0], "--keys", keys, threads=1) as (old, child):
+            old.tls = self.make_certificate()[1]
+            new = Caller(old.url, "a-token-that-replaces-the-old", old.tls)
+            (keys / "sale.token").write_text(f"{new.token}\n")
+            child.send_signal(signal.SIGHUP)
+
+            def is_renewed() -> bool:
+                try:
+                    return new.get(self.event).status == 200
+                except ssl.SSLError:
+                    return False
+
+            eventually(is_renewed)
+            self.assertEqual(old.get(self.event).status, 401)
+            (keys / "sale.token").unlink()
+            child.send_signal(signal.SIGHUP)
+            self.assertTrue(is_renewed())
 
     def test_empty_lines_before_a_request_are_ignored(self) -> None:
         last = HEALTH.replace(b"t\r\n", b"t\r\nConnection: close\r\n")

@@ -1,5 +1,6 @@
 """A real cluster on loopback, its gateways, and a caller that holds them to openapi.yaml."""
 
+import gzip
 import http.client
 import json
 import os
@@ -23,6 +24,14 @@ import contract
 BIN = Path(os.environ.get("TESSERA_BIN", contract.ROOT / "build/bin"))
 # Generous, because sanitized builds on a busy machine run these too.
 PATIENCE_S = 60
+
+
+def parse(text: str | bytes) -> Any:
+    """The gateway writes members as they come, so nothing but this would show a repeated name."""
+    def only_once(members: list[tuple[str, Any]]) -> dict[str, Any]:
+        assert len(dict(members)) == len(members), f"a name is given twice in {text!r}"
+        return dict(members)
+    return json.loads(text, object_pairs_hook=only_once)
 
 
 def tessera(*arguments: Any, check: bool = True) -> "subprocess.CompletedProcess[str]":
@@ -125,8 +134,10 @@ def read_answer(connection: http.client.HTTPConnection, method: str, path: str,
                 body: Any) -> Answer:
     response = connection.getresponse()
     text = response.read()
+    if response.headers["Content-Encoding"] == "gzip":
+        text = gzip.decompress(text)
     content_type = response.headers["Content-Type"]
-    got = text.decode() if content_type.startswith("text/plain") else json.loads(text)
+    got = text.decode() if content_type.startswith("text/plain") else parse(text)
     contract.check(method, path, body, response.status, content_type, got)
     return Answer(response.status, response.headers, text, got)
 
@@ -159,6 +170,19 @@ class Caller:
     def post(self, path: str, body: Any = None, key: str | None = None) -> Answer:
         return self.call("POST", path, body, key)
 
+    def batch(self, items: list[Any]) -> list[dict[str, Any]]:
+        """The answer's lines, in the items' order. An item that is text is sent as it is."""
+        sent = "\n".join(item if isinstance(item, str) else json.dumps(item) for item in items)
+        with closing(self.connect()) as connection:
+            connection.request("POST", "/v1/batch", sent, self.headers())
+            response = connection.getresponse()
+            assert response.headers["Content-Type"] == "application/x-ndjson", response.read()
+            lines = [parse(line) for line in response]
+        contract.succeeded.add(("batch", str(response.status)))
+        for line in lines:
+            contract.validate(line | {"body": {}}, {"$ref": "#/components/schemas/BatchAnswer"})
+        return sorted(lines, key=lambda line: int(line["item"]))
+
     def metrics(self) -> dict[str, float]:
         """By name and labels, as they are written."""
         lines = self.get("/metrics").body.splitlines()
@@ -187,7 +211,7 @@ def read_messages(response: http.client.HTTPResponse) -> Iterator[dict[str, Any]
     for line in response:
         if line != b"\n":
             name, _, value = line.decode().rstrip("\n").partition(": ")
-            message[name] = json.loads(value) if name == "data" else value
+            message[name] = parse(value) if name == "data" else value
             continue
         if "data" in message:
             schema = "Problem" if "event" in message else "Change"
@@ -234,6 +258,12 @@ class ClusterTest(unittest.TestCase):
     def add_new(self, path: str, places: Any) -> Answer:
         dry = self.operator.post(f"{path}?only_new=true&dry_run=true", places)
         return self.operator.post(f"{path}?only_new=true&confirm={dry['confirmation']}", places)
+
+    def publish(self, event: str) -> Path:
+        """Writes a file for --public-events, as Notepad would."""
+        file = self.folder / "public.txt"
+        file.write_bytes(f"\ufeff{event.rpartition('/')[2]}  # Tonight\r\n\r\n".encode())
+        return file
 
     def gateway_command(self, *flags: Any, config: Any = None, threads: int = 2) -> list[Any]:
         config = config or self.folder / "cluster.toml"

@@ -11,7 +11,7 @@ import unittest
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 from time import sleep
@@ -19,6 +19,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from harness import BIN, PATIENCE_S, Caller, ClusterTest, connect, eventually, seats, tessera
+from http2_peer import Peer
 
 MIB = 1 << 20
 LARGEST_BODY = 64 * MIB
@@ -27,7 +28,7 @@ PEERS = int(os.environ.get("TESSERA_PEERS", 800))
 HANDSHAKES = max(PEERS, 4096)
 STALLED_HANDSHAKE_BYTES = 52 << 10  # They take 44 KiB.
 # As in docs/gateway.md.
-CONNECTION_BYTES, SPLIT_HELLOS_BYTES = 32 << 10, 64 * MIB
+CONNECTION_BYTES, SESSION_BYTES, SPLIT_HELLOS_BYTES = 32 << 10, 192 << 10, 64 * MIB
 
 
 def status_bytes(pid: int, name: str) -> int:
@@ -40,6 +41,13 @@ def unsent_bytes(caller: Caller) -> int:
     port = f":{urlsplit(caller.url).port:04X}"
     sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
     return sum(int(fields[4].split(":")[0], 16) for fields in sockets if fields[1].endswith(port))
+
+
+def is_refused(peer: socket.socket) -> bool:
+    peer.setblocking(False)
+    with suppress(BlockingIOError):
+        return b"429 Too Many" in peer.recv(100, socket.MSG_PEEK)
+    return False
 
 
 class Memory(ClusterTest):
@@ -133,13 +141,15 @@ class Memory(ClusterTest):
         most = 96 * MIB + PEERS * CONNECTION_BYTES
         with self.measured(f"{PEERS} unfinished bodies of 128 KiB", most) as caller:
             peers = [self.stall(caller, start, b" " * 131000) for _ in range(PEERS - 10)]
-            self.assertIn(b"429 Too Many", peers[500].recv(100))
+            # The gateway's threads take their peers in no common order.
+            eventually(lambda: len(peers) - sum(map(is_refused, peers)) <= 500)
             self.assert_sells(caller)
 
     def test_stalled_viewers(self) -> None:
         stream = "/v1/events/stadium/changes/stream"
         most = 96 * MIB + PEERS * CONNECTION_BYTES
-        with self.measured(f"{PEERS} stalled viewers", most) as caller:
+        places = ("--max-connections", 2 * PEERS)
+        with self.measured(f"{PEERS} stalled viewers", most, *places) as caller:
             for number in range(PEERS - 10):
                 self.stall(caller, f"GET {stream}?after={number % 100} HTTP/1.1")
             # One that reads gets every change, however little room the others leave.
@@ -158,6 +168,63 @@ class Memory(ClusterTest):
                 statuses = Counter(peer.recv(12, socket.MSG_PEEK)[9:] for peer in peers)
                 self.assertGreater(statuses[b"200"], 0)
                 self.assertEqual(statuses[b"200"] + statuses[b"429"], len(peers), statuses)
+                self.assert_sells(caller)
+
+    def stall_streams(self, caller: Caller, connections: int, streams: int, *request: Any) -> None:
+        """Peers of HTTP/2 that each send these requests, and take no byte of an answer's body."""
+        with closing(Peer(caller, window=0)) as model:
+            said = model.state.data_to_send()
+            model.socket.sendall(said)
+            while model.state.outbound_flow_control_window < MIB:
+                model.hear()
+            for _ in range(streams):
+                model.ask(*request)
+            model.state.ping(b"all-read")
+            said += model.state.data_to_send()
+        for _ in range(connections):
+            peer, heard = self.peers.enter_context(connect(caller)), b""
+            peer.sendall(said)
+            while b"all-read" not in heard and (more := peer.recv(MIB)):
+                heard += more
+
+    def test_stalled_streams_of_http2(self) -> None:
+        event = "/v1/events/stadium"
+        for what, connections, streams, request, most in [
+            ("strangers", PEERS, 20, ("GET", "/openapi.yaml"), 16),
+            ("unfinished bodies", 20, 100, ("POST", f"{event}/holds", b" " * 131000, False), 96),
+            ("viewers", 40, 1000, ("GET", f"{event}/changes/stream?after=0"), 224),
+            ("readers", 40, 1000, ("GET", f"{event}/seat-map"), 448),
+        ]:
+            with self.subTest(), self.measured(f"{connections} x {streams} {what} on HTTP/2",
+                                               most * MIB + connections * SESSION_BYTES) as caller:
+                self.stall_streams(caller, connections, streams, *request)
+                with closing(Peer(caller)) as buyer:
+                    wanted = {"buyer": "1", "seats": seats(1)}
+                    held = buyer.call("POST", f"{self.create()}/holds", wanted)
+                    self.assertEqual(held.status, 201)
+
+    def test_peers_of_http2_that_read_nothing(self) -> None:
+        most = 16 * MIB + PEERS * SESSION_BYTES
+        with self.measured(f"{PEERS} deaf peers of HTTP/2", most) as caller, \
+                closing(Peer(caller, window=MIB)) as model:
+            for _ in range(900):
+                model.ask("GET", "/openapi.yaml")
+                model.state.ping(b"a-flood!")
+            said = model.state.data_to_send()
+            for number in range(PEERS):
+                with suppress(ConnectionError):
+                    self.peers.enter_context(connect(caller)).sendall(said[:400 << number % 7])
+            sleep(1)
+            self.assert_sells(caller)
+
+    def test_stalled_readers_of_batches(self) -> None:
+        for what, peers, most in [("manifest", 3, 256), ("holds/hold_0", 100, 256)]:
+            batch = b'{"method":"GET","path":"/v1/events/stadium/%s"}\n' % what.encode() * 1000
+            start = f"POST /v1/batch HTTP/1.1\r\nContent-Length: {len(batch)}"
+            with self.subTest(), self.measured(f"{peers} batches of {what}", most * MIB) as caller:
+                for _ in range(peers):
+                    self.assertEqual(self.stall(caller, start, batch).recv(12), b"HTTP/1.1 200")
+                sleep(1)
                 self.assert_sells(caller)
 
     def test_silent_peers(self) -> None:

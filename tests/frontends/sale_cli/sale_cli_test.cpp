@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
+#include <boost/json/parse.hpp>
 #include <fstream>
 #include <sstream>
 
@@ -42,7 +43,7 @@ class Offline : public testing::Test {
   json::Value ask(const std::string& arguments, int code = 0) {
     const Ran ran = run(arguments + " --json");
     EXPECT_EQ(ran.code, code) << arguments << '\n' << ran.out << ran.err;
-    return json::parse(ran.out);
+    return boost::json::parse(ran.out);
   }
   std::string field(const std::string& name, const std::string& arguments, int code = 0) {
     return std::string(ask(arguments, code).at(name).as_string());

@@ -1,1 +1,1 @@
-tessera_test(net USES net)
+tessera_test(net USES net LIBS OpenSSL::Crypto)

@@ -54,6 +54,18 @@ TEST_F(Endpoints, EachReceiverGetsItsDatagramsWholeAndInOrder) {
   EXPECT_EQ(sender.sent().bytes, first.received().bytes + second.received().bytes);
 }
 
+TEST_F(Endpoints, WhatTheKernelWillNotSegmentGoesSingly) {
+  Endpoint sender = make();
+  Endpoint receiver = make();
+  const Address to = receiver.socket().address();
+  const int on = 1;  // It segments nothing without checksums.
+  ASSERT_EQ(setsockopt(sender.socket().fd(), SOL_SOCKET, SO_NO_CHECK, &on, sizeof on), 0);
+  const std::vector<Bytes> messages{Bytes(900, 1), Bytes(900, 2), Bytes(900, 3), Bytes(40, 4)};
+  for (const Bytes& message : messages) sender.send(0, {&to, 1}, KeyKind::kSale, {}, message);
+  sender.flush();
+  EXPECT_EQ(take(receiver, messages.size()), messages);
+}
+
 TEST_F(Endpoints, AReceiverThatCannotBeSentToDoesNotHoldUpTheOthers) {
   Endpoint sender = make();
   Endpoint receiver = make();

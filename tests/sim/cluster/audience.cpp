@@ -40,10 +40,12 @@ void Audience::put_one_to_sleep(Duration duration) {
 
 void Audience::create(api::EventId event) {
   shoppers_.try_emplace(event, shape_.hold_time);
-  make_call(event, creation());
+  make_call(event, creation(event));
 }
 
-api::Command Audience::creation() const {
+api::Command Audience::creation(api::EventId event) const {
+  if (api::is_series(event))
+    return api::CreateEvent{pack(api::series_manifest({.max_per_buyer = 12, .hold_ms = 700}))};
   return decode<api::Command>(Tickets::creation(shape_.hold_time).command).value();
 }
 
@@ -58,7 +60,8 @@ void Audience::burst() {
     if (random_.chance(0.15)) {
       repeat_old_write();
     } else {
-      const api::EventId event = events_[random_.skewed(0, events_.size() - 1)];
+      api::EventId event = events_[random_.skewed(0, events_.size() - 1)];
+      if (api::in_series(events_.back()) && random_.chance(0.7)) event = draw_of_series();
       make_call(event, draw_command(event));
     }
   }
@@ -66,8 +69,21 @@ void Audience::burst() {
   cluster_.scheduler().after(random_.between(0us, 2 * mean_gap), [this] { burst(); });
 }
 
+api::HoldPackage Audience::draw_package(api::EventId series) {
+  api::HoldPackage package{random_.between(1, 60)};
+  const api::Best best{static_cast<uint16_t>(random_.between(1, 2))};
+  if (random_.chance(0.5)) package.same_seats = best;
+  for (const api::EventId date : events_) {
+    if (date != series && api::tenant_of(date) == series && random_.chance(0.7))
+      package.parts.push_back({date, {}, package.same_seats ? std::nullopt : std::optional(best)});
+  }
+  return package;
+}
+
 // Beside the sale, what else an event takes with it.
 api::Command Audience::draw_command(api::EventId event) {
+  if (shape_.cancels && random_.chance(0.004)) return api::CancelEvent{};
+  if (api::is_series(event) && random_.chance(0.3)) return draw_package(event);
   const api::SeatRuns seats{{static_cast<api::SeatNumber>(random_.below(200)), 2}};
   switch (random_.below(80)) {
     case 0:
@@ -84,12 +100,55 @@ api::Command Audience::draw_command(api::EventId event) {
     case 5:
       return api::SetAside{"fans", seats};
     case 6:
-      return creation();
+      return creation(event);
     case 7:
     case 8:
       return api::ReadChanges{random_.below(40)};
     default:
       return shoppers_.at(event).next_command(random_);
+  }
+}
+
+api::EventId Audience::draw_of_series() {
+  if (random_.chance(0.6)) return events_[events_.size() - random_.skewed(1, events_.size())];
+  // The refusals of a date that does not exist must move too.
+  const api::EventId event =
+      api::date_id(events_.back(), random_.chance(0.05) ? random_.between(100, 103) : 0);
+  shoppers_.try_emplace(event, shape_.hold_time);
+  return event;
+}
+
+void Audience::follow_with_change(const Attempt& answered) {
+  const api::EventId event = answered.operation->scope;
+  const api::Result result = decode<api::Result>(answered.result).value();
+  const api::Command command = decode<api::Command>(answered.operation->command).value();
+  const auto then = [this](api::EventId scope, const api::Command& next) {
+    ++open_;
+    cluster_.scheduler().after(random_.skewed(0ms, 50ms),
+                               [=, this] { --open_, make_call(scope, next); });
+  };
+  const auto* hold = std::get_if<api::HoldBest>(&command);
+  if (const auto* held = std::get_if<api::Held>(&result)) {
+    if (hold != nullptr && hold->replaces.order != 0) {
+      const auto [from, order] = hold->replaces;
+      then(from, api::ChangeOrder{order, to_exchange_.at({from, order}), held->hold, event});
+    } else if (random_.chance(0.3)) {
+      then(event, api::Purchase{held->hold});
+    }
+  } else if (const auto* bought = std::get_if<api::Purchased>(&result)) {
+    const api::Part part =
+        bought->parts.empty() ? api::Part{event, 0, bought->order} : bought->parts.back();
+    then(part.event, api::ReadOrder{part.order});
+  } else if (const auto* order = std::get_if<api::Order>(&result)) {
+    const api::EventId other = random_.element(events_);
+    to_exchange_[{event, order->id}] = order->places;
+    if (random_.chance(0.15)) return then(event, api::Refund{order->id, {}, "fans"});
+    if (random_.chance(0.4))
+      return then(event,
+                  api::ChangeOrder{
+                      .order = order->id, .pass = order->places, .to = random_.between(1, 60)});
+    then(api::is_date(other) && api::is_date(event) ? other : event,
+         api::HoldBest{.buyer = order->buyer, .count = 2, .replaces = {event, order->id}});
   }
 }
 
@@ -136,7 +195,10 @@ void Audience::ended(Attempt& attempt) {
   if (attempt.answered()) {
     --open_;
     shoppers_.at(event).learn(attempt);
-    if (std::ranges::count(events_, event) == 0) events_.push_back(event);
+    if (shape_.changes_orders && buying_) follow_with_change(attempt);
+    const bool exists =
+        !api::is_date(event) || attempt.result != encode(api::Result{api::Status::kUnknownEvent});
+    if (exists && std::ranges::count(events_, event) == 0) events_.push_back(event);
     return;
   }
   cluster_.scheduler().after(random_.between(0us, 50ms), [this, operation = attempt.operation] {

@@ -16,6 +16,8 @@ class Audience {
     Duration hold_time = 1s;
     GroupId groups_in_old_file = 1;  // Some callers know no others. Events are created in these.
     bool adds_seats = true;          // A group refuses that until it has switched.
+    bool changes_orders = false;
+    bool cancels = false;
   };
 
   Audience(Cluster& cluster, const Shape& shape);
@@ -43,7 +45,11 @@ class Audience {
 
   void start(size_t buyer);
   void burst();
-  [[nodiscard]] api::Command creation() const;
+  [[nodiscard]] api::Command creation(api::EventId event) const;
+  api::HoldPackage draw_package(api::EventId series);
+  api::EventId draw_of_series();
+  // Takes an order that has been read through an exchange, or passes it on.
+  void follow_with_change(const Attempt& answered);
   api::Command draw_command(api::EventId event);
   void make_call(api::EventId event, const api::Command& command);
   void begin(size_t buyer, std::shared_ptr<const Operation> operation);
@@ -58,6 +64,7 @@ class Audience {
   std::vector<api::EventId> events_;
   std::map<api::EventId, Tickets> shoppers_;
   History history_;
+  std::map<std::pair<api::EventId, api::OrderId>, api::Places> to_exchange_;
   size_t open_ = 0;
 };
 

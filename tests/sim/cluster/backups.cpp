@@ -52,6 +52,30 @@ GroupId follow_trail(Services& services, api::EventId event) {
   return group;
 }
 
+// Each package has all its parts, and each part its package.
+void require_whole_packages(const tenants::Tenant& series) {
+  const inventory::EventState& own = series.show(series.id()).seats()->state();
+  std::set<std::tuple<api::DateNumber, inventory::HoldNumber, api::OrderId>> listed;
+  for (inventory::HoldNumber hold = 1; hold <= own.holds().issued(); ++hold) {
+    if (own.package_of(hold) == nullptr) continue;
+    for (const auto& part : own.package_of(hold)->parts)
+      listed.emplace(part.date, part.hold, part.order);
+  }
+  decltype(listed) found;
+  for (const inventory::Event* date : series.events()) {
+    const inventory::EventState& state = date->state();
+    state.holds().for_each([&](const inventory::Hold& hold) {
+      if (state.bond_of(hold.number) == inventory::Bond::kPart)
+        found.emplace(api::date_of(date->id()), hold.number, 0);
+    });
+    for (inventory::OrderNumber order = 1; order <= state.orders().count(); ++order) {
+      if (state.lineage_of(order).package != 0)
+        found.emplace(api::date_of(date->id()), state.orders()[order].hold, date->id_of(order));
+    }
+  }
+  require(listed == found, "backup: series {} has half a package", series.id());
+}
+
 struct LastAnswer final : AnswerSink {
   void answer(Stamp stamp, ByteView result) override { last = {stamp, copy_of(result)}; }
   void defer(LateAnswer late) override { last = late(); }
@@ -155,6 +179,8 @@ void Backups::restore(const Backup& backup) const {
     for (const api::EventId event : holdings.tenants.events()) {
       require(homes.emplace(event, group).second, "backup: event {} is there twice", event);
       require(follow_trail(services, event) == group, "backup: no trail leads to event {}", event);
+      if (api::is_series(event)) require_whole_packages(*holdings.tenants.find(event));
+      if (warehouse_ != nullptr) warehouse_->check_restored(*holdings.tenants.seats_of(event));
     }
   }
   for (const api::EventId event : backup.events) {
@@ -164,7 +190,7 @@ void Backups::restore(const Backup& backup) const {
     if (!attempt.answered() || !attempt.operation->writes() || attempt.ended >= backup.began)
       continue;
     const api::EventId event = attempt.operation->scope;
-    require(answers_as_before(services.at(homes.at(event)), attempt),
+    require(answers_as_before(services.at(homes.at(api::tenant_of(event))), attempt),
             "backup: event {} has lost its write at {}", event, attempt.stamp.position >> 16);
   }
 }

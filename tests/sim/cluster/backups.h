@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/cluster/audience.h"
+#include "sim/cluster/warehouse.h"
 
 namespace tessera::sim {
 
@@ -11,6 +12,7 @@ class Backups {
       : cluster_(cluster), chief_(chief), audience_(audience) {}
 
   void start();
+  void show_to(const Warehouse& warehouse) { warehouse_ = &warehouse; }
   // A step of the clocks can end a lease. The real command then fails, so it promises nothing.
   void expect_lapses() { may_lapse_ = true; }
   [[nodiscard]] bool under_way() const { return under_way_ > 0; }
@@ -29,6 +31,7 @@ class Backups {
   Cluster& cluster_;
   Caller& chief_;
   const Audience& audience_;
+  const Warehouse* warehouse_ = nullptr;
   size_t under_way_ = 0;
   bool may_lapse_ = false;
 };

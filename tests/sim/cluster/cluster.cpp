@@ -9,7 +9,7 @@ namespace tessera::sim {
 std::set<api::EventId> events_on_sale(moves::Custody& custody) {
   std::set<api::EventId> events;
   for (const api::EventId event : custody.holdings().tenants.events()) {
-    if (Stamp stamp; custody.serves(event, stamp)) events.insert(event);
+    if (Stamp stamp; !api::is_date(event) && custody.serves(event, stamp)) events.insert(event);
   }
   return events;
 }
@@ -172,7 +172,7 @@ std::vector<GroupId> Cluster::running() const {
 
 std::optional<GroupId> Cluster::seller_of(api::EventId event) const {
   for (GroupId id = 0; id < size(); ++id) {
-    if (groups_[id].selling.contains(event)) return id;
+    if (groups_[id].selling.contains(api::tenant_of(event))) return id;
   }
   return std::nullopt;
 }

@@ -4,12 +4,17 @@
 #include "sim/cluster/faults.h"
 #include "sim/cluster/movers.h"
 #include "sim/cluster/promoters.h"
+#include "sim/cluster/warehouse.h"
 #include "sim/harness/clock_faults.h"
 #include "sim/harness/violation.h"
 #include "tessera/tickets/inventory/catalogue.h"
 
 namespace tessera::sim {
 namespace {
+
+bool has_series(Plot plot) {
+  return plot == Plot::kSeries || plot == Plot::kCancellations || plot == Plot::kFeed;
+}
 
 // No promise bounds how long an interrupted move takes, but it must end.
 constexpr Duration kMovesSettleLimit = 40s;
@@ -70,7 +75,9 @@ class Story {
                              .patience = random_.one_of<Duration>({400ms, 2s, 1h}),
                              .hold_time = random_.one_of({200ms, 2000ms}),
                              .groups_in_old_file = old_groups_,
-                             .adds_seats = format > 3}),
+                             .adds_seats = format > 3,
+                             .changes_orders = has_series(plot),
+                             .cancels = plot == Plot::kCancellations || plot == Plot::kFeed}),
         movers_{cluster_,
                 chief_,
                 draw_limits(random_),
@@ -82,6 +89,7 @@ class Story {
   Outcome play() {
     if (plot_ == Plot::kNewcomers) keep_newcomers_away();
     open();
+    if (plot_ == Plot::kFeed) backups_.show_to(warehouse_.emplace(cluster_, chief_));
     stir();
     for (const GroupId id : away_) bring_in(id);
     if (plot_ == Plot::kUpgrade) plan_switches();
@@ -116,8 +124,42 @@ class Story {
     });
     cluster_.run_until("the events' creation", kMovesSettleLimit,
                        [&] { return audience_.events().size() == events && doomed_ != 0; });
+    if (has_series(plot_)) open_series();
     audience_.set_buying(true);
     cluster_.run_for(random_.between(0ms, 400ms));
+  }
+
+  void open_series() {
+    const size_t events = audience_.events().size();
+    chief_.insist(api::kCatalogue,
+                  api::ReserveEvent{.name = "series",
+                                    .group = static_cast<GroupId>(random_.below(founders_)),
+                                    .group_count = old_groups_,
+                                    .is_series = true},
+                  [this](const std::optional<api::Result>& result, Stamp) {
+                    audience_.create(series_ = std::get<api::EventEntry>(result.value()).event);
+                  });
+    cluster_.run_until("the series' creation", kMovesSettleLimit,
+                       [&] { return audience_.events().size() > events; });
+    for (int dates = 0; dates < 2; ++dates) add_date(/*sells=*/true);
+  }
+
+  // One that does not sell is archived a little later.
+  void add_date(bool sells) {
+    ++orders_open_;
+    chief_.insist(api::kCatalogue,
+                  api::ReserveEvent{.name = fmt::format("date {}", ++dates_), .series = series_},
+                  [this, sells](const std::optional<api::Result>& result, Stamp) {
+                    const api::EventId date = std::get<api::EventEntry>(result.value()).event;
+                    if (sells) return --orders_open_, audience_.create(date);
+                    chief_.insist(date, decode<api::Command>(Tickets::creation(1s).command).value(),
+                                  [this, date](const std::optional<api::Result>&, Stamp) {
+                                    cluster_.scheduler().after(
+                                        random_.skewed(1ms, 1s), [this, date] {
+                                          order(date, api::Archive{.force = true}), --orders_open_;
+                                        });
+                                  });
+                  });
   }
 
   void reserve(size_t number, GroupId group, const std::function<void(api::EventId)>& then) {
@@ -299,6 +341,8 @@ class Story {
 
   void act() {
     if (plot_ == Plot::kClocks && random_.chance(0.15)) return upset_the_clocks();
+    if (has_series(plot_) && dates_ < 9 && random_.chance(0.2))
+      return add_date(random_.chance(0.5));
     const auto group = static_cast<GroupId>(random_.below(cluster_.size()));
     const api::EventId event = random_.chance(0.15) ? doomed_ : random_.element(audience_.events());
     switch (random_.below(24)) {
@@ -387,6 +431,7 @@ class Story {
     if (random_.chance(0.2)) backups_.start();
     cluster_.run_until("the audit", kMovesSettleLimit,
                        [this] { return audience_.open() == 0 && !backups_.under_way(); });
+    if (warehouse_) warehouse_->finish(audience_.events(), kMovesSettleLimit);
     cluster_.run_until("the catalogue's news", kMovesSettleLimit,
                        [this] { return catalogue_is_right(); });
     cluster_.run_until("the replicas' agreement", kMovesSettleLimit, [this] { return agree(); });
@@ -415,7 +460,10 @@ class Story {
   Faults faults_;
   std::deque<Promoter> promoters_;
   Plot plot_;
+  std::optional<Warehouse> warehouse_;
   api::EventId doomed_ = 0;
+  api::EventId series_ = 0;
+  size_t dates_ = 0;
   size_t orders_open_ = 0;
   size_t retiring_ = 0;
   std::set<GroupId> away_;  // Newcomers that cannot enlist yet.

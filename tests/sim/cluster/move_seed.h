@@ -18,6 +18,11 @@ enum class Plot : uint8_t {
   kUpgrade,
   // As kBustle, but events are also created and archived, and those operations are cut short.
   kSeasons,
+  // As kBustle, but with a series that sells packages, and gains and loses dates while it moves.
+  // Buyers also exchange their tickets and pass them on.
+  kSeries,
+  kCancellations,  // As kSeries, and events and dates are cancelled.
+  kFeed,           // As kCancellations, while a consumer follows the feed of orders.
 };
 
 // Draws a cluster, a sale, moves, backups and faults from the seed, and checks all that happens.

@@ -139,6 +139,9 @@ int main(int argc, char** argv) {
         ->needs("--moves");
   };
   add_plot("--tours", Plot::kTour, "Backups, retirements and called-off moves together");
+  add_plot("--cancellations", Plot::kCancellations, "As --series, and events are cancelled");
+  add_plot("--series", Plot::kSeries, "A series sells packages and changes its dates");
+  add_plot("--feed", Plot::kFeed, "A consumer follows the feed of orders");
   add_plot("--newcomers", Plot::kNewcomers, "New groups enlist while they are written off");
   add_plot("--seasons", Plot::kSeasons, "Creations and archivings are cut short at any step");
   app.add_flag("--marks", options.marks, "Print how many seeds reached each mark");

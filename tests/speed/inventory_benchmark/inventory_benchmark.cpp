@@ -6,6 +6,7 @@
 #include <boost/chrono/thread_clock.hpp>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <random>
 #include <thread>
 
@@ -260,6 +261,65 @@ BENCHMARK_CAPTURE(sale, onsale, Mix{80, 0.8, 0.3, 0.1})->Apply(once);
 BENCHMARK_CAPTURE(sale, all_writes, Mix{600, 0.4, 0, 0.3})->Apply(once);
 BENCHMARK_CAPTURE(sale, one_show, Mix{1, 0, 0.33, 0.02})->Apply(once);
 BENCHMARK_CAPTURE(sale, many_events, Mix{10'000, 0.8, 0.3, 0.1})->Apply(once);
+
+enum class Taken : uint8_t { kOrders, kOrdersInSeries, kPackages, kHolds };
+
+// Each buyer has taken one seat, anywhere in the house. Returns the event.
+template <class Run>
+api::EventId fill_house(const Run& run, uint32_t count, Taken taken) {
+  constexpr api::EventId kSeries = api::series_id(1, 0);
+  const bool alone = taken == Taken::kOrders || taken == Taken::kHolds;
+  const api::EventId event = alone ? api::event_id(1, 0) : api::date_id(kSeries, 1);
+  run(kSeries, api::CreateEvent{pack(api::series_manifest({.hold_ms = 5000}))});
+  run(event, api::CreateEvent{pack(api::grid_manifest(count / kSectionSeats, 40, 25))});
+  std::vector<api::SeatNumber> seats(count);
+  std::iota(seats.begin(), seats.end(), 0);
+  std::mt19937_64 random{count};
+  std::shuffle(seats.begin(), seats.end(), random);
+  const api::EventId seller = taken == Taken::kPackages ? kSeries : event;
+  for (const api::SeatNumber seat : seats) {
+    const api::Result held = seller == kSeries
+                                 ? run(seller, api::HoldPackage{random(), {{event, {{seat, 1}}}}})
+                                 : run(seller, api::HoldSeats{random(), {{seat, 1}}});
+    if (taken != Taken::kHolds) run(seller, api::Purchase{std::get<api::Held>(held).hold});
+  }
+  return event;
+}
+
+// The event's whole group waits for this one request.
+void cancel(benchmark::State& state, Taken taken) {
+  const auto count = static_cast<uint32_t>(state.range(0));
+  while (state.KeepRunning()) {
+    Replica replica(0, std::make_shared<state::MemoryBackend>(), 0);
+    uint32_t counter = 0;
+    const auto run = [&](api::EventId event, const api::Command& command) {
+      const Bytes bytes = encode(command);
+      Request request = replica.request_of({event, 0, kind_of(command), 0, ++counter}, bytes);
+      request.from_operator = true;
+      return decode<api::Result>(replica.write(request, kStart)).value_or(api::Status::kInvalid);
+    };
+    const api::EventId event = fill_house(run, count, taken);
+    // One order in ten has been refunded already.
+    Clock::time_point start = Clock::now();
+    for (api::OrderId order = 1; order <= count; order += 10) run(event, api::Refund{order});
+    if (taken != Taken::kHolds) state.counters["ns_per_refund"] = ms_since(start) * 1e7 / count;
+    start = Clock::now();
+    const auto sum = std::get<api::Refunded>(run(event, api::CancelEvent{}));
+    state.SetIterationTime(ms_since(start) / 1e3);
+    if (sum.places != (taken == Taken::kHolds ? 0 : count - count / 10))
+      state.SkipWithError("refunded wrongly");
+  }
+}
+
+void two_houses(benchmark::internal::Benchmark* benchmark) {
+  benchmark->Arg(30'000)->Arg(api::kMaxSeats);
+  benchmark->Iterations(3)->UseManualTime()->Unit(benchmark::kMillisecond);
+}
+
+BENCHMARK_CAPTURE(cancel, orders, Taken::kOrders)->Apply(two_houses);
+BENCHMARK_CAPTURE(cancel, orders_in_series, Taken::kOrdersInSeries)->Apply(two_houses);
+BENCHMARK_CAPTURE(cancel, packages, Taken::kPackages)->Apply(two_houses);
+BENCHMARK_CAPTURE(cancel, holds, Taken::kHolds)->Apply(two_houses);
 
 }  // namespace
 }  // namespace tessera::inventory

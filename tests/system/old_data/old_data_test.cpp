@@ -1,4 +1,6 @@
 // Today's program on the files that each release wrote: five replicas' folders, and a backup.
+#include <boost/json/parse.hpp>
+
 #include "host/server/leased_ports.h"
 #include "system/old_data/sample.h"
 #include "tessera/host/admin/procedures.h"
@@ -22,7 +24,7 @@ json::Array lines_of(const std::string& output) {
   std::istringstream in(output);
   for (std::string line; std::getline(in, line);) {
     if (line.starts_with("seen: ")) continue;  // An export's standard error.
-    json::Object object = json::parse(line).as_object();
+    json::Object object = boost::json::parse(line).as_object();
     if (object.erase("position") > 0) object.erase("time");
     lines.push_back(object);
   }
@@ -232,7 +234,7 @@ TEST_P(WithoutDecimals, NoPriceIsReadByGuessedDecimals) {
     return run_tessera(arguments).output;
   };
   const auto tier = [&] {
-    return json::parse(event({"show", "first"})).at_pointer("/manifest/tiers/0");
+    return boost::json::parse(event({"show", "first"})).at_pointer("/manifest/tiers/0");
   };
   const json::Value before = tier();
   const std::string name(before.at("name").as_string());

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import signal
 import subprocess
 import tomllib
@@ -9,7 +10,7 @@ from contextlib import closing
 from pathlib import Path
 
 from exits import CRASHES, Server
-from scenario import BIN, PATIENCE_S, eventually, system
+from scenario import BIN, PATIENCE_S, ROOT, eventually, system
 
 PROGRAM = BIN / "tessera"
 SMALL = {"warm_bytes": 0, "log_bytes": 64 << 20, "priority": 0}
@@ -46,6 +47,25 @@ def drop(*rules):
     chain = "".join(f"{rule} drop\n" for rule in rules)
     system("nft", "-f", "-", input="flush ruleset\ntable ip faults {\nchain in {\n"
            f"type filter hook input priority 0;\n{chain}}}\n}}\n")
+
+
+def files_under(tops):
+    return [path for top in tops for path in top.rglob("*") if path.is_file()]
+
+
+def image_of(*tops):
+    return {path: path.read_bytes() for path in files_under(tops)}
+
+
+def roll_back(image, *tops):
+    """Writes in place, as the snapshot of a volume does, so that the mark is believed."""
+    for path in set(files_under(tops)) - set(image):
+        path.unlink()
+    for path, content in image.items():
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            file.write(content)
+            if path.stat().st_size > len(content):
+                file.truncate()
 
 
 class Cluster:
@@ -132,6 +152,23 @@ class Cluster:
         """Holds the places, given as `hold`'s flags, and buys them. Returns the order."""
         held = self.json("hold", event, "--buyer", buyer, *places or ("--best", 1), **options)
         return self.json("buy", event, held["hold"], "--reference", f"buyer-{buyer}", **options)
+
+    def on_sale(self, seconds, rate):
+        """Starts a small on-sale. Returns a function that awaits its report."""
+        def applied():
+            return sum(one.get("requests_applied", 0) for one in self.status())
+
+        def report():
+            bench.wait(seconds + 3 * PATIENCE_S)
+            return json.loads(Path("report.json").read_text())
+
+        before = applied()
+        bench = self.spawn(
+            "bench", "bench", ROOT / "workloads/onsale.toml", "--config", self.file, "--rate", rate,
+            "--set", f"duration_s={seconds}", "--set", "inventory.events=20", "--set", "clients=4",
+            "--timeout", 30, "--report", "report.json")
+        eventually(lambda: applied() > before + 5 * rate, "the load")
+        return report
 
     def gateway(self, *flags, port=8080, file=None, **options):
         self.processes["gateway", port] = self.spawn(

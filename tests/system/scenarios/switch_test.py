@@ -53,6 +53,8 @@ def test_it_switches_no_group_while_a_member_is_down_and_may_be_repeated(old=4):
     expect_formats(cluster, old, old)
     refused = cluster("upgrade", "finish", check=False)
     assert refused.returncode == 1 and "replica 2 of group 1 does not answer" in refused.stderr
+    refused = cluster("keys", "add", "--wait-s", 0, check=False)
+    assert refused.returncode == 1 and "the upgrade is not finished" in refused.stderr
     assert cluster.json("status", check=False)["upgrade"] == [
         "replica 2 of group 1 does not answer", "the last step is: tessera upgrade finish"]
     expect_formats(cluster, old, old)

@@ -1,5 +1,6 @@
 """What a web host's callers get while the gateway is busy, or its group is silent."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -79,7 +80,8 @@ def test_the_curl_example_outlasts_a_timeout_of_each_step():
 def test_viewers_that_left_a_silent_group_keep_nobody_out():
     cluster = Cluster.up(replicas=1)
     cluster("event", "create", "gala", "--grid", "1x1x9")
-    web = cluster.gateway("--max-connections", 1000, "--call-timeout-ms", 60_000)
+    # An eighth is kept for sales, which leaves viewers 1,000 places.
+    web = cluster.gateway("--max-connections", 1142, "--call-timeout-ms", 60_000)
 
     def view():
         link = socket.create_connection(("127.0.0.1", web.port))
@@ -95,6 +97,9 @@ def test_viewers_that_left_a_silent_group_keep_nobody_out():
         link.close()
     viewers = [view() for _ in range(900)]
     assert web("GET", "/healthz", timeout=30)[0] == 200
+    for link in viewers:
+        with contextlib.suppress(BlockingIOError):
+            assert b" 200 " in link.recv(4096, socket.MSG_DONTWAIT)
 
 
 scenario.main()

@@ -100,6 +100,17 @@ TEST_F(Balancing, EachNewRankingIsEvenedOutWithAFewMovesAndThenLeftAlone) {
   }
 }
 
+// A forecast that is out by a fifth leaves this much.
+TEST_F(Balancing, ALastingExcessOfATwentiethIsEvenedOutOnce) {
+  for (const GroupId group : {0, 1, 2, 3, 4}) {
+    shows_.insert(shows_.end(), std::array{90, 102, 99, 104, 105}[group], {group, 4000});
+  }
+  noise_ = 0.1;
+  EXPECT_LE(run_for(5s), 10);
+  EXPECT_LE(busiest_over_mean(), 1.025);
+  EXPECT_EQ(run_for(600s), 0);
+}
+
 TEST_F(Balancing, AQuietClusterIsLeftAlone) {
   shows_.assign(10, {0, 400});
   EXPECT_EQ(run_for(60s), 0);
@@ -111,6 +122,12 @@ TEST_F(Balancing, AShowThatFillsItsGroupStaysAndIsLeftAloneThere) {
   EXPECT_LE(run_for(60s), 5);
   EXPECT_EQ(shows_[0].group, 0);
   EXPECT_LE(load_of(0), 205'000);
+}
+
+TEST_F(Balancing, QuietGroupsBesideOneBusyShowAreLeftAlone) {
+  shows_.assign(20, {1, 50});
+  shows_[0] = {0, 200'000};
+  EXPECT_EQ(run_for(60s), 0);
 }
 
 TEST_F(Balancing, OfTwoEqualShowsTheSmallerMovesUnlessItIsPinned) {
@@ -139,12 +156,34 @@ TEST_F(Balancing, ANewGroupGetsItsShare) {
   EXPECT_GT(load_of(5), 0.85 * 1e6 / 6);
 }
 
+// The hottest show then has over twice a group's share.
+TEST_F(Balancing, AmongTwentyGroupsAShowThatFillsOneDoesNotKeepANewOneEmpty) {
+  states_.resize(20, api::GroupState::kOpen);
+  room_.resize(21, INFINITY);
+  add_zipf_shows(320, 4e6);
+  noise_ = 0.05;
+  run_for(60s);
+  states_.push_back(api::GroupState::kOpen);
+  run_for(10s);
+  EXPECT_GT(load_of(20), 0.85 * (4e6 - shows_[0].per_s - shows_[1].per_s) / 19);
+  EXPECT_EQ(run_for(60s), 0);
+}
+
 TEST_F(Balancing, AGroupWithLessRoomGetsLess) {
   add_zipf_shows(200, 1e6);
   room_[2] = 150'000;
   run_for(30s);
   EXPECT_LE(load_of(2), room_[2]);
   EXPECT_GT(load_of(2), room_[2] / 2);
+}
+
+TEST_F(Balancing, AGroupThatShedsGetsNothingFromOneThatDoesNot) {
+  states_.resize(2);
+  shows_.assign(20, {0, 5000});
+  shows_.insert(shows_.end(), 10, {1, 5000});
+  room_[1] = 45'000;
+  run_for(30s);
+  EXPECT_LE(load_of(1), 50'000);
 }
 
 TEST_F(Balancing, TroubleThatMostGroupsShareMovesNothing) {

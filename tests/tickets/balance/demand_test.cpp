@@ -1,6 +1,5 @@
 // workloads/moving-demand.toml on a model of five groups that have a capacity, whose meters lag,
 // and whose moves take time.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -42,19 +41,38 @@ class Market {
     for (const Instant end = now_ + duration; now_ < end; now_ += kStep) {
       PerGroup offered{};
       for (const Show& show : shows_) offered[show.group] += show.per_s;
-      worst = std::max(worst, std::ranges::max(offered) * kGroups /
+      worst = std::max(worst, std::ranges::max(offered) * static_cast<double>(groups_) /
                                   std::accumulate(offered.begin(), offered.end(), 0.0));
       sell(offered);
-      for (size_t source = 0; source < kGroups; ++source) copy_from(source);
+      for (size_t source = 0; source < groups_; ++source) copy_from(source);
       if (now_.time_since_epoch() % Balancer::kPeriod == 0us) review();
     }
     return worst;
   }
 
+  void add_group() { ++groups_; }
+
+  // From now on each group stands still about so often, for up to `longest`.
+  void stall(Duration every, Duration longest) {
+    stall_every_ = every;
+    longest_stall_ = longest;
+  }
+
+  // What it is offered, in means.
+  [[nodiscard]] double share_of(size_t group) const {
+    double its = 0;
+    double all = 0;
+    for (const Show& show : shows_) {
+      its += show.group == group ? show.per_s : 0;
+      all += show.per_s;
+    }
+    return its * static_cast<double>(groups_) / all;
+  }
+
   size_t take_orders() { return std::exchange(orders_, 0); }
 
  private:
-  using PerGroup = std::array<double, kGroups>;
+  using PerGroup = std::array<double, kGroups + 1>;
   struct Show {
     GroupId group = 0;
     double per_s = 0;
@@ -72,13 +90,27 @@ class Market {
     return 1 + most * (static_cast<double>(random_() % 2001) / 1000 - 1);
   }
 
+  // How many steps' calls the group's meter hears of in this step. Calls wait through a stall, and
+  // are then served, or reported as shed, within a few steps.
+  double pace_of(size_t group) {
+    if (stall_every_ == 0us) return 1;
+    if (random_() % (stall_every_ / kStep) == 0)
+      stalled_until_[group] = now_ + longest_stall_ * (random_() % 101) / 100;
+    const double pace = now_ < stalled_until_[group] ? 0 : std::min(steps_owed_[group] + 1, 1.7);
+    steps_owed_[group] += 1 - pace;
+    return pace;
+  }
+
   void sell(const PerGroup& offered) {
     const double weight = 1 - std::exp(-kStepS / 0.4);
-    for (size_t group = 0; group < kGroups; ++group) {
-      shed_[group] = std::max(1 - kCapacity * noise(0.1) / offered[group], 0.0);
+    PerGroup pace{};
+    for (size_t group = 0; group < groups_; ++group) {
+      pace[group] = pace_of(group);
+      const double arriving = std::max(offered[group] * pace[group], 1.0);
+      shed_[group] = std::max(1 - kCapacity * noise(0.1) / arriving, 0.0);
     }
     for (Show& show : shows_) {
-      const double per_s = show.per_s * noise(0.1);
+      const double per_s = show.per_s * noise(0.1) * pace[show.group];
       show.metered += (per_s - show.metered) * weight;
       show.metered_shed += (per_s * shed_[show.group] - show.metered_shed) * weight;
       show.size_bytes += per_s * (1 - shed_[show.group]) * kStepS * kStoredBytesPerRequest;
@@ -117,7 +149,7 @@ class Market {
   }
 
   void review() {
-    Loads loads(kGroups, api::GroupLoad{});
+    Loads loads(groups_, api::GroupLoad{});
     for (size_t event = 0; event < kShows; ++event) {
       const Show& show = shows_[event];
       api::GroupLoad& load = loads[show.group].value();
@@ -144,6 +176,11 @@ class Market {
   Balancer balancer_{{}};
   std::vector<Show> shows_;
   PerGroup shed_{};  // The part of what each is offered.
+  Duration stall_every_{};
+  Duration longest_stall_{};
+  std::array<Instant, kGroups + 1> stalled_until_{};
+  PerGroup steps_owed_{};
+  size_t groups_ = kGroups;
   size_t orders_ = 0;
   Instant now_{1h};
   std::mt19937 random_;
@@ -187,18 +224,37 @@ TEST(MovingDemand, WithLargeEventsOrPastCapacityItGetsEvenAndIsThenLeftAlone) {
   }
 }
 
-// A known issue: in one seed a hot show grows as fast as a full group takes its copy, so its move
-// does not end.
-TEST(MovingDemand, AtTwiceTheCapacityItIsExpectedToFailToGetEven) {
-  constexpr unsigned kStuck = 8;
-  for (unsigned seed = 1; seed <= kSeeds; ++seed) {
-    if (seed != kStuck) expect_to_get_even(2, seed);
-  }
-  EXPECT_NONFATAL_FAILURE(expect_to_get_even(2, kStuck), "1.15");
+TEST(MovingDemand, AtTwiceTheCapacityItGetsEven) {
+  for (unsigned seed = 1; seed <= kSeeds; ++seed) expect_to_get_even(2, seed);
 }
 
-// There a busy event may change faster than any group takes its copy, but no group has room to
-// spare.
+TEST(MovingDemand, AGroupThatIsAddedAtTwiceTheCapacityHasItsShareWithin15Seconds) {
+  for (unsigned seed = 1; seed <= kSeeds; ++seed) {
+    Market market(2 * kGroups * kCapacity, seed);
+    market.rerank();
+    market.run_for(60s);
+    market.add_group();
+    market.run_for(15s);
+    EXPECT_GE(market.share_of(kGroups), 0.85) << "seed " << seed;
+  }
+}
+
+// Taking each reading for the demand made 40 moves in such 20 s, and left a group with 1.5 means.
+TEST(MovingDemand, StallsAreNotTakenForChangesOfDemand) {
+  for (const double of_capacity : {0.67, 1.33}) {
+    for (unsigned seed = 1; seed <= kSeeds; ++seed) {
+      SCOPED_TRACE(testing::Message() << of_capacity << " of capacity, seed " << seed);
+      Market market(of_capacity * kGroups * kCapacity, seed);
+      market.stall(/*every=*/2s, /*longest=*/300ms);
+      market.rerank();
+      market.run_for(20s);
+      EXPECT_LE(market.take_orders(), 30);
+      EXPECT_LE(market.run_for(20s), 1.15);
+      EXPECT_LE(market.take_orders(), 5);
+    }
+  }
+}
+
 TEST(MovingDemand, AtTwiceTheCapacityItMakesFewMoves) {
   for (unsigned seed = 1; seed <= kSeeds; ++seed) {
     Market market(2 * kGroups * kCapacity, seed);

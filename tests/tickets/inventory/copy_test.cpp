@@ -36,12 +36,12 @@ struct Copy : testing::Test, Rig {
   tenants::Chore prepare_load() {
     const Bytes image =
         get_stored(*store().view(), state::Key::of_event(kEvent, kImageTable), "an image");
-    return target.tenant().receive(tenants::Pair{Bytes{kImageTable}, image});
+    return target.receive(tenants::Pair{Bytes{kImageTable}, image});
   }
 
   void expect_a_true_copy() {
     EXPECT_TRUE(contents(target) == contents(*this));
-    target.tenant().receive(tenants::Whole{});
+    target.receive(tenants::Whole{});
     EXPECT_EQ(target.seats().digest(), seats().digest());
   }
 

@@ -36,7 +36,7 @@ TEST_F(Guards, ArchivingTakesAClosedSaleAndAnExportOfEveryOrder) {
   EXPECT_EQ(status(Archive{.seen = early}), Status::kHoldsLive);
   const OrderId last = buy(late).order;
   const uint64_t without_first = exported({.after = 1, .limit = 1});
-  for (const Archive archive :
+  for (const Archive& archive :
        {Archive{}, Archive{.seen = early}, Archive{.force = true, .seen = early},
         Archive{.seen = 9}, Archive{.seen = without_first}, Archive{.last_order = last}}) {
     EXPECT_EQ(status(archive), Status::kOrdersUnseen);
@@ -224,7 +224,7 @@ TEST_F(Guards, AnEventThatMovesWhileTheClocksAreBehindKeepsItsHolds) {
     target.store().put(state::Key(all).add(suffix), value);
     return true;
   });
-  target.tenant().receive(tenants::Whole{});
+  target.receive(tenants::Whole{});
   target.tenant().resume({}, {now(), target.now()});
   ASSERT_EQ(target.total().held, 1);
 

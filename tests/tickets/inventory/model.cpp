@@ -42,9 +42,10 @@ std::optional<Result> Model::call(const Command& command, HoldId new_id, std::st
   payload_ = payload;
   return std::visit(
       [this]<class T>(const T& parsed) -> std::optional<Result> {
-        if constexpr (CatalogueCommand<T> || PlacementCommand<T> ||
+        if constexpr (std::same_as<T, CancelEvent> || CatalogueCommand<T> || PlacementCommand<T> ||
+                      FeedCommand<T> ||
                       OneOf<T, CreateEvent, Archive, ReadManifest, Amend, AddSeats, SetAside,
-                            OpenChannel, ErasePayload>) {
+                            OpenChannel, ErasePayload, HoldPackage, ChangeOrder>) {
           return std::nullopt;
         } else {
           return this->run(parsed);

@@ -124,7 +124,7 @@ Result Model::run(const ExportOrders& command) {
     page.orders.push_back(order.shown);
     if (!command.with_payloads) page.orders.back().payload.clear();
     Seen seen(page.seen);
-    seen.add(order.shown.id, order.shown, false, !page.orders.back().payload.empty());
+    seen.add(order.shown, !page.orders.back().payload.empty());
     page.seen = seen.value();
   }
   return page;

@@ -46,6 +46,9 @@ class Rig {
   tenants::Group& group() { return *own_; }
   void set_format(uint8_t next) { own_->tenants().set_format(next); }
   tenants::Tenant& tenant() { return own_->tenants().of(kEvent); }
+  tenants::Chore receive(const tenants::Item& item, api::EventId event = kEvent) {
+    return tenant().receive(item, event);
+  }
   // For tests that change the seats behind their tenant's back.
   Event& seats() { return const_cast<Event&>(*own_->tenants().seats_of(kEvent)); }
   state::Store& store() { return *store_; }
@@ -70,7 +73,7 @@ class Rig {
     Capture capture;
     const Stamp stamp{++position_, now_};
     if (request.kind != RequestKind::kRead && request.id == RequestId{})
-      request.id = {{1, 1}, ++writes_};
+      request.id = {{1, 1U + group_}, ++writes_};
     if (looks_ahead) own_->tenants().expect({&request, 1});
     tenants::Tenant& owner = own_->tenants().of(request.scope);
     const tenants::Show& show = owner.show(request.scope);

@@ -1,4 +1,5 @@
 // A tenant's seats, results and residence go everywhere together.
+#include "tessera/replication/wire/strand.h"
 #include "tickets/inventory/rig.h"
 
 namespace tessera::inventory {
@@ -28,7 +29,7 @@ struct Tenancy : testing::Test, Rig {
       tenants::Item item;
       for (Reader reader(crate); !reader.done() && reader.get(item);) {
         if (const auto* last = std::get_if<tenants::Complete>(&item)) return *last;
-        target.tenant().receive(item);
+        target.receive(item);
         if (std::holds_alternative<tenants::Pair>(item)) after_pair();
       }
     }

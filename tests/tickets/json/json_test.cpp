@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <boost/json/parse.hpp>
+
 #include "tessera/tickets/json/commands.h"
 #include "tessera/tickets/json/manifest.h"
 #include "tessera/tickets/json/results.h"
@@ -13,7 +15,7 @@ const api::SeatIndex& venue() {
 }
 
 api::Command hold_from(std::string_view text) {
-  const Value value = parse(text);
+  const Document value(text);
   Fields fields(value);
   api::Command command = read_hold(fields, venue());
   read_payload(fields);
@@ -120,7 +122,8 @@ TEST(Manifest, ReadsBackWhatWasWritten) {
   manifest.terms = {4, 1'000, 3'000, 1'900'000'000'123, 1'900'000'100'000};
   Object out = make_object();
   write_manifest(out, manifest);
-  const Value value = parse(to_text(out));
+  const std::string text = to_text(out);
+  const Document value(text);
   Fields fields(value);
   std::set<std::string> more_pools;
   EXPECT_EQ(read_manifest(fields, more_pools), manifest);
@@ -140,7 +143,7 @@ TEST(Results, BytesThatAreNotUtf8StillGiveJson) {
   EXPECT_FALSE(order.contains("payload"));
   EXPECT_EQ(order.at("payload_base64"), "/wA=");
   EXPECT_EQ(order.at("reference_base64"), "Yf8=");
-  EXPECT_NO_THROW(parse(to_text(order)));
+  EXPECT_NO_THROW(Document{to_text(order)});
 }
 
 TEST(Results, ALargeChangeHasRunsButNoLabels) {
@@ -156,10 +159,48 @@ TEST(Results, ALargeChangeHasRunsButNoLabels) {
 TEST(Parse, ARepeatedFieldIsAnErrorAtAnyDepthAndInAnySpelling) {
   for (const char* text : {R"({"a": 1, "b": 2, "a": 1})", R"({"x": [{"a": {"b": 1}, "a": 2}]})",
                            R"({"a": 1, "\u0061": 2})", "{} {}", "{"}) {
-    EXPECT_THROW(parse(text), Error) << text;
+    EXPECT_THROW(Document{text}, Error) << text;
   }
   const std::string text = R"({"a":{"a":[{"a":1},{"a":-2}],"b":null},"b\n":"x\ty","c":true})";
-  EXPECT_EQ(to_text(parse(text).as_object()), text);
+  EXPECT_NO_THROW(Document{text});
+}
+
+TEST(Parse, TextAndATreeGiveTheSameFields) {
+  const std::string text =
+      R"({"a":{"a":[{"a":1},{"a":2}]},"b\n":"x\ty","c":true,"d":["","\u00e9"],)"
+      R"("e":-1,"f":1e300,"g":null,"h":9007199254740992})";
+  const auto check = [](Fields fields) {
+    int sum = 0;
+    fields.object("a", [&](Fields& inner) {
+      inner.each("a", [&](Fields& item) { sum += item.number<int>("a"); });
+    });
+    EXPECT_EQ(sum, 3);
+    EXPECT_EQ(fields.text("b\n"), "x\ty");
+    EXPECT_TRUE(fields.flag("c"));
+    EXPECT_EQ(fields.texts("d"), (std::vector<std::string>{"", "é"}));
+    EXPECT_THROW(fields.finish(), Error);
+    for (const char* name : {"e", "f", "g", "h"}) EXPECT_THROW(fields.id(name), Error) << name;
+    EXPECT_NO_THROW(fields.finish());
+  };
+  check(Fields(Document(text)));
+  check(Fields(boost::json::parse(text)));
+}
+
+TEST(Writer, BoostReadsBackAnyTextAndName) {
+  for (size_t byte = 0; byte < 256; ++byte) {
+    const std::string text = std::string(byte * 20, 'x') + static_cast<char>(byte) + ",";
+    Writer out;
+    out["a"] = text;
+    out.object("b", [](Writer&) {});
+    out.texts("c", std::vector{text, text, text});
+    out["d"] = INT64_MIN;
+    out["e"] = std::string_view();
+    out[text] = UINT64_MAX;
+    const Value kept(utf8_only(text));
+    const Object wanted{{"a", kept},      {"b", Object()}, {"c", Array(3, kept)},
+                        {"d", INT64_MIN}, {"e", ""},       {kept.get_string(), UINT64_MAX}};
+    EXPECT_EQ(boost::json::parse(out.finish()), wanted);
+  }
 }
 
 }  // namespace

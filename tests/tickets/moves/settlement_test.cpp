@@ -34,6 +34,24 @@ TEST(Settlement, ANameHasOneLiveEvent) {
   EXPECT_EQ(survivors({{{"gala"}}, {{"gala"}, true, Stake::kArchived}}), (Live{true, false}));
 }
 
+TEST(Settlement, ADateIsAsItsSeriesNewestCopyHasIt) {
+  const api::EventId tour = api::series_id(1, 1);
+  const auto date = [&](api::DateNumber number) { return api::date_id(tour, number); };
+  const std::vector<Ruling> rulings = rule({{tour, 1, Stake::kWhole, 2, true},
+                                            {tour, 0, Stake::kWhole, 3, true},
+                                            {date(1), 1, Stake::kWhole},
+                                            {date(1), 0, Stake::kArchived},
+                                            {date(1)},
+                                            {date(2), 0, Stake::kWhole},
+                                            {.event = date(2), .retired = true},
+                                            {date(3)}},
+                                           {0, 1});
+  ASSERT_EQ(rulings.size(), 3);
+  EXPECT_EQ(rulings[0].group, 0);
+  EXPECT_TRUE(rulings[1].event == date(1) && rulings[1].archived);
+  EXPECT_TRUE(rulings[2].event == date(2) && !rulings[2].archived);
+}
+
 TEST(Settlement, AWholeCopyYieldsOnlyToALaterArchiving) {
   const api::EventId event = api::event_id(1, 1);
   const auto ruling = [&](uint64_t epoch, bool accept_loss) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <boost/json/parse.hpp>
+
 #include "tessera/tickets/api/command.h"
 
 namespace tessera::audit {
@@ -33,7 +35,7 @@ class Printing : public testing::Test {
     std::vector<json::Object> lines;
     for (std::string line; std::getline(text, line);) {
       EXPECT_EQ(line.find('\x1b'), std::string::npos);
-      lines.push_back(json::parse(line).as_object());
+      lines.push_back(boost::json::parse(line).as_object());
     }
     return lines;
   }
@@ -46,13 +48,13 @@ TEST_F(Printing, GivesEachRequestALineWithoutItsPayload) {
   add(api::HoldSeats{7, {{4, 2}}}, "card");
   const auto lines = print(false);
   ASSERT_EQ(lines.size(), 3);
-  EXPECT_EQ(lines[0], json::parse(R"({"record": "entry", "index": 2, "term": 3,
+  EXPECT_EQ(lines[0], boost::json::parse(R"({"record": "entry", "index": 2, "term": 3,
       "time": "1970-01-01T00:00:01.000Z"})"));
-  EXPECT_EQ(lines[1], json::parse(R"({"record": "request", "position": "131072",
+  EXPECT_EQ(lines[1], boost::json::parse(R"({"record": "request", "position": "131072",
       "time": "1970-01-01T00:00:01.000Z", "from": "127.0.0.1:9", "role": "sale",
       "id": "00000000000000010000000000000002-1", "event": "evt_65536", "command": "hold_seats",
       "fields": {"buyer": "7", "seats": [{"first": 4, "count": 2}]}, "payload_bytes": 4})"));
-  EXPECT_EQ(lines[2], json::parse(R"({"record": "payloads", "index": 2, "bytes": 4})"));
+  EXPECT_EQ(lines[2], boost::json::parse(R"({"record": "payloads", "index": 2, "bytes": 4})"));
 }
 
 TEST_F(Printing, MatchesPayloadsToTheirRequests) {

@@ -1,5 +1,6 @@
 // Backup, verification, restore and the log dump, through the program and against real replicas.
 #include <atomic>
+#include <boost/json/parse.hpp>
 #include <fstream>
 
 #include "host/server/leased_ports.h"
@@ -235,7 +236,7 @@ TEST_F(Backup, TheLogDumpShowsEveryPurchaseAndReportsDamage) {
   std::map<std::string, std::string> references;
   std::istringstream lines(ran.output);
   for (std::string text; std::getline(lines, text);) {
-    json::Object line = json::parse(text).as_object();
+    json::Object line = boost::json::parse(text).as_object();
     if (line["command"] != "purchase") continue;
     references[line["position"].as_string().c_str()] = line["fields"].at("reference").as_string();
   }

@@ -33,7 +33,7 @@ class Sale {
       const Duration at = ++arrivals_ * kGap;
       Request request = buyers_.next(at);
       if (!request.has_id()) request.id.counter = arrivals_;
-      buyers_.sent(request, at);
+      if (buyers_.sent(request, at)) repeatable.insert(request.id);
       std::get<api::Held>(held).hold = {arrivals_};
       if (request.op <= Op::kHoldStanding) buyers_.answered(request, held, at);
       if (request.op == Op::kPurchase) buyers_.answered(request, api::Purchased{7}, at);
@@ -45,6 +45,7 @@ class Sale {
   workload::Workload workload;
   Lineup lineup;
   Ledger ledger;
+  std::set<RequestId> repeatable;
 
  private:
   workload::Popularity popularity_;
@@ -86,6 +87,7 @@ TEST(Buyers, RepeatOldIdsAtTheirShareAndAlterSome) {
     const Request& request = requests[i];
     if (!request.repeat) continue;
     ++repeats;
+    ASSERT_TRUE(sale.repeatable.contains(request.id));
     const Request& original = requests.at(request.id.counter - 1);
     const Duration age = (i + 1 - request.id.counter) * kGap;
     ASSERT_TRUE(age >= 100ms && age <= 3100ms);
@@ -107,6 +109,25 @@ TEST(Buyers, FinishWithAReplacedEventAndThenLeaveItAlone) {
   EXPECT_EQ(std::ranges::count(sale.run(20'000), old, &Request::event), 0);
 }
 
+TEST(Agenda, GivesEachItemInOrderAsSoonAsItIsDue) {
+  struct Item {
+    Duration due;
+  };
+  Agenda<Item> agenda;
+  std::multiset<Duration> waiting;
+  workload::Random random(1);
+  for (Duration now = 0s; now < 20s; now += random.within({0us, 3ms})) {
+    const Duration due = now + random.within({-1ms, random.chance(0.5) ? 2ms : 5000ms});
+    agenda.add({due});
+    waiting.insert(due);
+    while (const std::optional<Item> item = agenda.take(now)) {
+      ASSERT_LE(item->due, now);
+      ASSERT_EQ(item->due, waiting.extract(waiting.begin()).value());
+    }
+    ASSERT_TRUE(waiting.empty() || *waiting.begin() > now);
+  }
+}
+
 TEST(Ledger, AnUnknownOutcomeKeepsItsEventFromTheArchive) {
   Ledger ledger;
   std::deque<Request> taken;
@@ -119,6 +140,16 @@ TEST(Ledger, AnUnknownOutcomeKeepsItsEventFromTheArchive) {
   EXPECT_EQ(ledger.lingering({6}).size(), 1);
   ledger.close(5);
   EXPECT_TRUE(ledger.lingering({6}).empty());
+}
+
+TEST(DivideLoad, TwoClientsShareAThreadUnlessTheyAreTooBusy) {
+  Plan plan{.workload = workload::chaos_workload(
+                std::vector<std::string>{"clients=50", "traffic.client_zipf=0"}),
+            .rate_per_s = 1e6};
+  plan.share.count = 25;
+  EXPECT_EQ(divide_load(plan, 4).size(), 1);
+  plan.rate_per_s = 2e6;
+  EXPECT_EQ(divide_load(plan, 4).size(), 2);
 }
 
 TEST(DivideLoad, SharesAndThreadsCoverEveryClientOnce) {

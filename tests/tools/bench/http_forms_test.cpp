@@ -17,9 +17,9 @@ class HttpAnswers : public testing::Test {
     json::write_result(body, held_, stamp_, &venue_);
     return body;
   }
-  client::Reply read(unsigned status, const json::Object& body) {
+  client::Reply read(unsigned status, const json::Object& body, bool first_try = false) {
     client::Reply reply;
-    AnswerReader(venue_).read(kEvent, status, json::to_text(body), reply);
+    AnswerReader(venue_).read(kEvent, first_try, status, json::to_text(body), reply);
     return reply;
   }
 
@@ -121,6 +121,16 @@ TEST_F(HttpAnswers, ARefusalMustHaveTheStatusOfItsCode) {
   EXPECT_TRUE(read(409, body).is(api::Status::kSoldOut));
   body["status"] = 410;
   EXPECT_ANY_THROW(read(410, body));
+}
+
+TEST_F(HttpAnswers, AReusedKeyIsUnknownOnAFirstTryAndOtherwiseNotDone) {
+  json::Object body{{"event", json::event_text(kEvent)}, {"code", "id_reused"}, {"status", 422}};
+  json::write_stamp(body, stamp_);
+  for (const bool first_try : {false, true}) {
+    body["outcome"] = first_try ? "unknown" : "not_done";
+    EXPECT_TRUE(read(422, body, first_try).is(api::Status::kIdReused));
+    EXPECT_ANY_THROW(read(422, body, !first_try));
+  }
 }
 
 }  // namespace

@@ -96,6 +96,17 @@ TEST_F(Program, RunsEveryTrafficKeyAndReportsEveryField) {
   }
 }
 
+TEST_F(Program, RepeatsAndRetriesRandomKeys) {
+  const Ran ran = bench(
+      "--groups 1 --setting log_bytes=16777216 --set duration_s=1 --set traffic.request_ids=random "
+      "--set traffic.retry_after_ms=2 --set traffic.repeat_share=0.1 "
+      "--set traffic.repeat_altered_share=0.5");
+  ASSERT_EQ(ran.code, 0) << ran.output;
+  for (const char* field : {"/outcomes/repeated", "/outcomes/id_reused", "/outcomes/held"}) {
+    EXPECT_GT(number(field), 0) << field;
+  }
+}
+
 TEST_F(Program, StrikesWithEveryActionAndStillPasses) {
   const Ran ran =
       bench(R"(--groups 1 --setting log_bytes=16777216 --set duration_s=12 --set 'fault=[
@@ -109,6 +120,7 @@ TEST_F(Program, StrikesWithEveryActionAndStillPasses) {
   ASSERT_EQ(ran.code, 0) << ran.output;
   EXPECT_NE(ran.output.find("7 of 7 struck"), std::string::npos) << ran.output;
   EXPECT_GE(number("/elections"), 3);
+  EXPECT_GT(number("/new_terms/1/seen_at_s"), 0);
   EXPECT_GE(number("/longest_silence_ms"), 200);
   EXPECT_EQ(number("/check/replicas_compared"), 5);
 }
@@ -189,6 +201,42 @@ TEST_F(Program, ChecksEveryAnswerThroughGatewaysWhileLeadersFail) {
         "/outcomes/availability_read", "/outcomes/id_reused", "/elections", "/gateways/cpu_s",
         "/stages_ms/mean/log", "/client_traffic/bodies"}) {
     EXPECT_GT(number(field), 0) << field;
+  }
+}
+
+TEST_F(Program, ChecksEveryAnswerOverHttp2AndInBatchesWhileALeaderFails) {
+  for (const std::string way : {"--http2", "--batch 8 --counted-keys", "--http2 --batch 8"}) {
+    const Ran ran =
+        bench(way +
+              " --groups 2 --gateways 1 --gateway-threads 2 --setting log_bytes=16777216 "
+              "--set duration_s=3 --set traffic.retry_after_ms=200 --set traffic.repeat_share=0.1 "
+              "--set traffic.repeat_altered_share=0.5 --set traffic.client_lifetime_s=0.5 "
+              "--set mix.read_order=0.1 --set moves_per_s=3 "
+              R"(--set 'fault=[{at_s=1, for_s=1, action="kill", target="leader", group=1}]')");
+    ASSERT_EQ(ran.code, 0) << ran.output;
+    EXPECT_GT(number("/check/checked"), number("/answered"));
+    EXPECT_EQ(number("/gateways/bad_answers") + number("/gateways/cut_off"), 0) << way;
+    for (const char* field : {"/outcomes/purchased", "/outcomes/order_read", "/outcomes/repeated",
+                              "/outcomes/id_reused", "/elections"}) {
+      EXPECT_GT(number(field), 0) << way << field;
+    }
+  }
+}
+
+TEST_F(Program, ChecksATourThatMovesWhileLeadersFail) {
+  for (const std::string way : {"", "--gateways 1 --gateway-threads 2"}) {
+    const Ran ran =
+        bench(way +
+              " --groups 2 --setting log_bytes=16777216 --set duration_s=3 --set moves_per_s=3 "
+              "--set traffic.retry_after_ms=200 --set traffic.repeat_share=0.1 "
+              "--set mix.read_order=0.1 --set inventory.rows=40 --set 'tour={max_per_buyer=9, "
+              "package_share=0.3, package_dates=[[3,1]], same_seats_share=0.5, exchange_share=0.3, "
+              "transfer_share=0.3}' "
+              R"(--set 'fault=[{at_s=1, for_s=1, action="kill", target="leader", group="all"}]')");
+    ASSERT_EQ(ran.code, 0) << ran.output;
+    for (const char* field : {"/outcomes/package_held", "/outcomes/exchanged",
+                              "/outcomes/transferred", "/outcomes/over_series_limit"})
+      EXPECT_GT(number(field), 0) << way << field;
   }
 }
 

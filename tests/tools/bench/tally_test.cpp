@@ -55,13 +55,13 @@ TEST(Tally, AWaitBelongsToItsOffersSecondAndAnAnswerToItsOwn) {
 }
 
 TEST(Tally, ALateGeneratorVoidsTheRun) {
-  Tally tally;
-  for (int i = 0; i < 1000; ++i) tally.lag.add(i < 5 ? 500ms : 1ms);
+  Tally tally{.generators = {{}}};
+  for (int i = 0; i < 1000; ++i) tally.generators[0].count(0s, i < 5 ? 500ms : 1ms);
   EXPECT_TRUE(tally.kept_up());
   Tally often = tally;
-  for (int i = 0; i < 10; ++i) often.lag.add(11ms);
+  for (int i = 0; i < 10; ++i) often.generators[0].count(0s, 11ms);
   EXPECT_FALSE(often.kept_up());
-  tally.lag.add(2s);
+  tally.generators[0].count(0s, 2s);
   EXPECT_FALSE(tally.kept_up());
 }
 

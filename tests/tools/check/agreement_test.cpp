@@ -13,7 +13,7 @@ TEST(Agreement, TheServicePassesWithEveryKindOfAnswer) {
   std::set<api::Status> statuses;
   std::set<size_t> kinds;
   std::set<size_t> done;
-  for (uint64_t seed = 0; seed < 100; ++seed) {
+  for (uint64_t seed = 0; seed < kFirstCancellingSeed + 60; ++seed) {
     const History history = random_history(seed, 3000);
     const Verdict verdict = history.check();
     ASSERT_TRUE(verdict.ok()) << "seed " << seed << '\n' << examples_of(verdict);
@@ -24,15 +24,16 @@ TEST(Agreement, TheServicePassesWithEveryKindOfAnswer) {
       if (status_of(call.result) == api::Status::kOk) done.insert(call.command.index());
     }
   }
-  // The commands and results of api/placement.h are in no record.
-  EXPECT_EQ(done.size(), std::variant_size_v<api::Command> - 13);
-  EXPECT_EQ(kinds.size(), std::variant_size_v<api::Result> - 5);
-  // All but cursor_too_old, too_many, name_reused and group_closed.
-  EXPECT_EQ(statuses.size(), api::kStatusCount - 4);
+  // The commands and results of api/placement.h and of the feed of orders are in no record.
+  EXPECT_EQ(done.size(), std::variant_size_v<api::Command> - 18);
+  EXPECT_EQ(kinds.size(), std::variant_size_v<api::Result> - 8);
+  // All but cursor_too_old, too_many, name_reused, group_closed and that feed's two.
+  EXPECT_EQ(statuses.size(), api::kStatusCount - 6);
 }
 
 TEST(Agreement, SoDoesARestoredClustersWhoseNumbersLeap) {
-  for (uint64_t seed = 0; seed < 20; ++seed) {
+  for (uint64_t run = 0; run < 60; ++run) {
+    const uint64_t seed = run / 3 + run % 3 * kFirstSeriesSeed;
     const History history = random_history(seed, 3000, /*restored=*/true);
     const Verdict verdict = history.check();
     ASSERT_TRUE(verdict.ok()) << "seed " << seed << '\n' << examples_of(verdict);
@@ -56,6 +57,7 @@ TEST(Agreement, AnyFlippedBitInAnAnswerIsCaught) {
 
     std::swap(call.result, *other);
     EXPECT_FALSE(history.check().ok()) << name_of(call.command);
+    EXPECT_FALSE(history.check_as_if_long(kKiB).ok()) << name_of(call.command);
     std::swap(call.result, *other);
     ++spoiled;
   }
@@ -64,6 +66,7 @@ TEST(Agreement, AnyFlippedBitInAnAnswerIsCaught) {
 TEST(Agreement, ARecordOnDiskGivesTheSameVerdict) {
   const History history = random_history(2, 20'000);
   EXPECT_EQ(encode(history.check({.memory_bytes = 0})), encode(history.check()));
+  EXPECT_EQ(encode(history.check_as_if_long(kKiB)), encode(history.check()));
 }
 
 TEST(Agreement, ARecordThatCannotBeSavedIsAnErrorAndNotAPass) {

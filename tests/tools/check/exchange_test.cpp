@@ -36,7 +36,7 @@ Verdict check_in_shares(const History& history) {
   std::array<Verdict, kCount> verdicts;
   on_each([&](Exchange& exchange) {
     exchange.measure_clocks();
-    Spool spool({.memory_bytes = 20 * kKiB});
+    Spool spool({.memory_bytes = 20 * kKiB, .sort_bytes = 100 * kKiB});
     Recorder recorder(spool);
     for (size_t i = exchange.rank(); i < history.calls.size(); i += kCount) {
       Try call = history.calls[i];
@@ -85,7 +85,8 @@ TEST(Exchange, ShuffleGivesEachProcessWholeKeysAndNamesTheSenders) {
     for (const auto& [key, size] : spool.sizes()) {
       EXPECT_EQ(size, kCount * kMiB);
       for (const Chunk& chunk : spool.take(key)) {
-        EXPECT_EQ(chunk.bytes[0], chunk.origin == Chunk::kHere ? exchange.rank() : chunk.origin);
+        EXPECT_EQ(spool.read(chunk)[0],
+                  chunk.origin == Chunk::kHere ? exchange.rank() : chunk.origin);
       }
     }
   });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "tessera/base/codec.h"
 #include "tessera/tickets/api/command.h"
@@ -30,10 +31,10 @@ inline Checksum payload_checksum(const Try& call) {
   return call.payload.empty() ? Checksum{} : checksum_of(bytes_of(call.payload));
 }
 
-inline void record(Recorder& recorder, const Try& call) {
+inline void record(Recorder& recorder, const Try& call, bool only_try = false) {
   recorder.record({call.event, kind_of(call.command) != RequestKind::kRead, call.id,
                    encode(call.command), payload_checksum(call), call.sent, call.ended, call.fate,
-                   call.stamp, encode(call.result), call.from_operator});
+                   call.stamp, encode(call.result), call.from_operator, only_try});
 }
 
 // Calls follow each other, an entry each, 10 ms apart.
@@ -75,6 +76,22 @@ struct History {
     Recorder recorder(spool);
     for (const Try& call : calls) record(recorder, call);
     recorder.flush();
+    return check::check(spool, 2, background);
+  }
+
+  // As a long run is checked: several threads have recorded it, without the IDs that had one try,
+  // it lies on disk, and an event's tries are too many to join at once.
+  [[nodiscard]] Verdict check_as_if_long(size_t sort_bytes = 20) const {
+    std::map<std::pair<api::EventId, RequestId>, int> tries;
+    for (const Try& call : calls) ++tries[{call.event, call.id}];
+    Spool spool({.memory_bytes = 0, .sort_bytes = sort_bytes});
+    std::array<Recorder, 3> recorders{Recorder(spool), Recorder(spool), Recorder(spool)};
+    for (size_t i = 0; i < calls.size(); ++i) {
+      Recorder& recorder = recorders.at(i % recorders.size());
+      record(recorder, calls[i], tries[{calls[i].event, calls[i].id}] == 1);
+      if (i % 100 == 0) recorder.flush();
+    }
+    for (Recorder& recorder : recorders) recorder.flush();
     return check::check(spool, 2, background);
   }
 };

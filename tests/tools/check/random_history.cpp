@@ -14,7 +14,12 @@ namespace {
 class RandomSale : AnswerSink {
  public:
   RandomSale(uint64_t seed, bool restored)
-      : random_(seed), corrects_(seed % 4 != 0), first_serial_(restored ? uint64_t{1} << 40 : 1) {
+      : random_(seed),
+        corrects_(seed % 4 != 0),
+        changes_(seed >= kFirstSeriesSeed),
+        cancels_(seed >= kFirstCancellingSeed),
+        is_series_(changes_ && seed % 3 != 0),
+        first_serial_(restored ? uint64_t{1} << 40 : 1) {
     if (restored) history_.time = 1'900'000'000'000;
     restart();
   }
@@ -37,6 +42,7 @@ class RandomSale : AnswerSink {
       for (uint16_t ordinal = 0; ordinal < requests; ++ordinal) submit(draw_call(), ordinal);
     }
     for (const auto& [event, orders] : orders_) export_and_archive(event);
+    if (is_series_) export_and_archive(series());
     return std::move(history_);
   }
 
@@ -90,6 +96,98 @@ class RandomSale : AnswerSink {
     return manifest;
   }
 
+  [[nodiscard]] api::EventId series() const {
+    return api::series_id(first_serial_ / api::kSerialsPerSeries + 1, 0);
+  }
+  api::EventId draw_event() {
+    return is_series_ ? api::date_id(series(), below(4))
+                      : api::event_id(below(3) + first_serial_, 0);
+  }
+
+  api::Manifest draw_manifest_for(api::EventId event) {
+    api::Manifest manifest = draw_manifest();
+    if (!is_series_ || one_in(9)) return manifest;
+    if (venue_.empty()) venue_ = manifest.sections;
+    manifest.sections = venue_;
+    manifest.terms.closes_at = one_in(4) ? history_.time + 9000 : 0;
+    if (!api::is_series(event)) return manifest;
+    manifest.terms.max_per_buyer *= 2;
+    return api::series_manifest(manifest.terms);
+  }
+
+  api::Best draw_best() {
+    return {static_cast<uint16_t>(one_in(30) ? below(66) : 1 + below(3)),
+            maybe<uint16_t>(below(one_in(9) ? 4 : 3)), maybe<uint16_t>(below(2)), one_in(3)};
+  }
+
+  api::HoldPackage draw_package(api::BuyerId buyer) {
+    api::HoldPackage package{buyer};
+    if (one_in(2)) package.same_seats = draw_best();
+    for (uint32_t left = one_in(30) ? below(2) * 4 : 1 + below(3), date = below(3); left > 0;
+         --left, ++date) {
+      api::Wish& wish = package.parts.emplace_back();
+      wish.event = api::date_id(series(), one_in(40) ? below(6) : 1 + date % 3);
+      if (one_in(package.same_seats ? 40 : 4)) wish.seats = draw_seats();
+      if ((!package.same_seats && wish.seats.empty()) != one_in(20)) wish.best = draw_best();
+      wish.standing = draw_standing();
+      if (corrects_ && one_in(8)) wish.channel = draw_channel();
+    }
+    return package;
+  }
+
+  // Mostly one of that buyer's.
+  api::HoldId draw_hold_of(api::EventId event, api::BuyerId buyer) {
+    api::HoldId hold;
+    for (int tries = 0; tries < 6 && holders_[hold] != buyer; ++tries)
+      hold = draw_from(holds_[event]).hold;
+    return hold;
+  }
+
+  api::Command draw_change(api::EventId event) {
+    const api::EventId other = one_in(2) ? draw_event() : event;
+    const api::EventId named = other == event && one_in(2) ? 0 : other;
+    const api::Order order = draw_from(orders_[event]);
+    const std::string channel = one_in(4) ? draw_channel() : "";
+    const uint32_t kind = below(20);
+    if (kind < 1) return api::SetAside{.channel = draw_channel(), .allow_empty = true};
+    if (kind < 3) return api::Refund{order.id, draw_part(order.places), draw_channel()};
+    if (kind < 9) {
+      const api::Order old = draw_from(orders_[other]);
+      return api::HoldBest{.buyer = old.buyer + below(9) / 8,
+                           .count = static_cast<uint16_t>(1 + below(5)),
+                           .standing = draw_standing(),
+                           .replaces = {named, old.id}};
+    }
+    api::ChangeOrder change{.order = order.id, .channel = channel};
+    if (one_in(2)) change.give_up = draw_part(order.places).value_or(order.places);
+    if (one_in(2)) change.hold = draw_hold_of(other, order.buyer);
+    if (change.hold || one_in(20)) change.hold_event = named;
+    if (one_in(3)) change.pass = draw_part(order.places).value_or(order.places);
+    if ((count_of(change.pass) > 0) != one_in(30)) change.to = one_in(6) ? order.buyer : below(20);
+    if (one_in(3)) change.reference = draw_reference();
+    return change;
+  }
+
+  void learn_changes(const Try& call) {
+    if (const auto* held = std::get_if<api::Held>(&call.result)) {
+      std::visit(
+          [&](const auto& command) {
+            if constexpr (requires { command.buyer; }) holders_[held->hold] = command.buyer;
+          },
+          call.command);
+    }
+    const auto* changed = std::get_if<api::OrderChanged>(&call.result);
+    if (changed == nullptr) return;
+    const auto& change = std::get<api::ChangeOrder>(call.command);
+    if (change.to) orders_[call.event].push_back({changed->passed, *change.to, "", 0, change.pass});
+    if (change.hold) learn_order(changed->taken.event, changed->taken.order, *change.hold);
+  }
+
+  void learn_order(api::EventId event, api::OrderId order, api::HoldId hold) {
+    const auto held = std::ranges::find(holds_[event], hold, &api::Held::hold);
+    orders_[event].push_back({.id = order, .buyer = holders_[hold], .places = held->places});
+  }
+
   // Much of it is in the event already.
   api::Manifest draw_addition() {
     api::Manifest manifest = draw_manifest();
@@ -108,7 +206,7 @@ class RandomSale : AnswerSink {
     const api::Result result = decode<api::Result>(answer_.result).value();
     const auto* packed = std::get_if<api::PackedManifest>(&result);
     api::Manifest places = draw_addition();
-    if (packed == nullptr || one_in(5))
+    if (packed == nullptr || api::is_series(event) || one_in(5))
       return {one_in(4) ? Bytes{1} : pack(places), static_cast<api::Listing>(below(4))};
 
     const api::SeatIndex index = index_of(*packed);
@@ -204,6 +302,11 @@ class RandomSale : AnswerSink {
     const api::Held held = draw_from(holds_[event]);
     const api::Order order = draw_from(orders_[event]);
     const api::BuyerId buyer = below(20);
+    if (cancels_ && orders_[event].size() > 3 && one_in(100)) return api::CancelEvent{};
+    if (is_series_ && holds_[event].empty() && one_in(5))
+      return api::CreateEvent{pack(draw_manifest_for(event))};
+    if (is_series_ && one_in(api::is_series(event) ? 2 : 99)) return draw_package(buyer);
+    if (changes_ && one_in(api::is_series(event) ? 30 : 4)) return draw_change(event);
     if (corrects_ && one_in(8)) return draw_correction(event, order.id);
     const std::string channel = corrects_ && one_in(3) ? draw_channel() : "";
     const uint32_t kind = below(100);
@@ -227,7 +330,7 @@ class RandomSale : AnswerSink {
     if (kind < 95) return api::Pause{};
     if (kind < 98) return api::Resume{};
     if (one_in(5)) return api::Archive{below(4), one_in(10), std::nullopt};
-    return api::CreateEvent{one_in(9) ? Bytes{1, 2} : pack(draw_manifest())};
+    return api::CreateEvent{one_in(9) ? Bytes{1, 2} : pack(draw_manifest_for(event))};
   }
 
   std::string draw_reference() {
@@ -254,6 +357,12 @@ class RandomSale : AnswerSink {
 
   api::Command draw_catalogue_command() {
     const std::string name(below(6), 'n');
+    if (is_series_ && one_in(2)) {
+      const api::EventId listed = api::date_id(api::series_id(1 + below(2), 0), below(9) / 7);
+      if (one_in(4)) return api::RetireEvent{listed};
+      return api::ReserveEvent{
+          .name = name, .digest = {{1}}, .is_series = one_in(3), .series = one_in(3) ? 0 : listed};
+    }
     const std::array<api::Command, 5> commands = {
         api::AmendEntry{api::event_id(below(6), below(2)), maybe(name), maybe<uint64_t>(below(9))},
         api::ReserveEvent{name,
@@ -273,7 +382,7 @@ class RandomSale : AnswerSink {
       if (one_in(4)) again.payload += "altered";
       return again;
     }
-    Try call{.event = api::event_id(below(3) + first_serial_, 0),
+    Try call{.event = draw_event(),
              .id = {{below(3), 1}, ++counter_},
              .payload = std::string(below(3) * 50, static_cast<char>(below(256))),
              .from_operator = !one_in(20)};
@@ -305,14 +414,19 @@ class RandomSale : AnswerSink {
     call.sent = clock_ - Duration(below(3000));
     call.ended = clock_ + Duration(below(3000));
     call.stamp = answer_.stamp;
+    // In place of id_reused, an addition of 0.2.0 may get an answer that leaves it unknown.
+    const auto* addition = std::get_if<api::AddSeats>(&call.command);
+    if (addition != nullptr && addition->listing == api::Listing::kUnstated &&
+        answer_.result == Bytes{UINT8_MAX})
+      answer_.result = encode(api::Result{api::Status::kIdReused});
     call.result = decode<api::Result>(answer_.result).value();
     if (const auto* held = std::get_if<api::Held>(&call.result))
       holds_[call.event].push_back(*held);
     const auto* purchased = std::get_if<api::Purchased>(&call.result);
     if (const auto* purchase = std::get_if<api::Purchase>(&call.command); purchase && purchased) {
-      const auto held = std::ranges::find(holds_[call.event], purchase->hold, &api::Held::hold);
-      orders_[call.event].push_back({.id = purchased->order, .places = held->places});
+      learn_order(call.event, purchased->order, purchase->hold);
     }
+    learn_changes(call);
     history_.calls.push_back(std::move(call));
   }
 
@@ -321,6 +435,10 @@ class RandomSale : AnswerSink {
 
   std::mt19937_64 random_;
   bool corrects_;
+  bool changes_;
+  bool cancels_;
+  bool is_series_;
+  std::vector<api::Section> venue_;  // That most dates share.
   uint64_t first_serial_;
   std::shared_ptr<state::Backend> backend_ = std::make_shared<state::MemoryBackend>();
   std::unique_ptr<service::TicketService> service_;
@@ -328,6 +446,7 @@ class RandomSale : AnswerSink {
   History history_;
   uint64_t counter_ = 0;
   Answer answer_;
+  std::map<api::HoldId, api::BuyerId> holders_;
   std::map<api::EventId, std::vector<api::Held>> holds_;
   std::map<api::EventId, std::vector<api::Order>> orders_;
 };

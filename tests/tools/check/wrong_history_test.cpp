@@ -32,13 +32,15 @@ class WrongHistory : public testing::Test, protected History {
   Try& first_hold() { return calls[2]; }
 
   void expect_caught(Flaw flaw, const std::function<void()>& spoil) {
-    const Verdict before = check();
-    ASSERT_TRUE(before.ok()) << examples_of(before);
-    EXPECT_EQ(before.checked, std::ranges::count(calls, Fate::kAnswered, &Try::fate));
+    for (const Verdict& before : {check(), check_as_if_long()}) {
+      ASSERT_TRUE(before.ok()) << examples_of(before);
+      EXPECT_EQ(before.checked, std::ranges::count(calls, Fate::kAnswered, &Try::fate));
+    }
     spoil();
-    const Verdict after = check();
-    EXPECT_FALSE(after.ok());
-    EXPECT_GT(after.count(flaw), 0U) << examples_of(after);
+    for (const Verdict& after : {check(), check_as_if_long()}) {
+      EXPECT_FALSE(after.ok());
+      EXPECT_GT(after.count(flaw), 0U) << examples_of(after);
+    }
   }
 
   void expect_wrong(Try& call, const api::Result& result) {
@@ -108,7 +110,7 @@ TEST_F(WrongHistory, OrderReadBackWithAnotherPayload) {
   order.payload = copy_of(bytes_of(purchase.payload));
   EXPECT_EQ(check().orders_read_back, 0U);
   api::Seen seen;
-  seen.add(1, order, false, true);
+  seen.add(order, true);
   Try& page = add(api::ExportOrders{.with_payloads = true}, api::OrderPage{{order}, seen.value()});
   EXPECT_EQ(check().orders_read_back, 1U);
   order.payload[500] ^= 1;
@@ -246,6 +248,12 @@ TEST_F(WrongHistory, IdReusedOnAFreshId) {
   expect_caught(Flaw::kUnsettled, [&] { release.result = Status::kIdReused; });
 }
 
+TEST_F(WrongHistory, ANewIdGetsAnothersStoredResult) {
+  const Try& first = add(api::HoldSeats{2, {{0, 2}}}, api::Conflict{{{0, 2}}});
+  Try& second = add(first.command, first.result);
+  expect_caught(Flaw::kSharedPosition, [&] { second.stamp = first.stamp; });
+}
+
 TEST_F(WrongHistory, TwoEventsShareAPosition) {
   Try& other = add(api::Pause{}, Status::kOk, kOtherShow);
   other.sent = first_hold().sent;
@@ -286,6 +294,26 @@ TEST_F(WrongHistory, GroupsHaveLogsOfTheirOwn) {
   EXPECT_TRUE(check().ok());
 }
 
+// A known issue. Group 1 has retired, so group 0 creates its event, and no move tells of that.
+TEST_F(WrongHistory, AFalseAlarmIsExpectedForAnEventThatTheHeirCreated) {
+  add(api::ReadSeatMap{}, Status::kUnknownEvent, api::event_id(3, 1)).stamp.position =
+      position_of(index + 100, 0);
+  ASSERT_TRUE(check().ok());
+  add(api::CreateEvent{pack(api::grid_manifest(1, 1, 1))}, Status::kOk, api::event_id(4, 1));
+  EXPECT_GT(check().count(Flaw::kRealTime), 0U);
+}
+
+// A known issue. The benchmark does not learn of an outage from before its group's switch.
+TEST_F(WrongHistory, AFalseAlarmIsExpectedForAnOutageThatNoGroupLists) {
+  const UnixMs outage_began = time;
+  time += 6'000;
+  stand_still(outage_began, time + 10);
+  add(api::Purchase{kFirst}, api::Purchased{1, 200});
+  ASSERT_TRUE(check().ok());
+  background = {};
+  EXPECT_FALSE(check().ok());
+}
+
 TEST_F(WrongHistory, ResultThatDoesNotDecode) {
   Spool spool;
   Recorder(spool).record(
@@ -295,10 +323,10 @@ TEST_F(WrongHistory, ResultThatDoesNotDecode) {
 
 TEST_F(WrongHistory, ExampleNamesThePlaceAndBothResults) {
   add(api::Purchase{kFirst}, api::Purchased{1, 150});
-  EXPECT_EQ(
-      examples_of(check()),
-      "wrong_answer: event 65536 at 4.0: Purchase{{43690}, 0 bytes} got Purchased{1, 150, {0, 0}}, "
-      "but the model gives Purchased{1, 200, {0, 0}}\n");
+  EXPECT_EQ(examples_of(check()),
+            "wrong_answer: event 65536 at 4.0: Purchase{{43690}, 0 bytes} got Purchased{1, 150, "
+            "{0, 0}, {}}, "
+            "but the model gives Purchased{1, 200, {0, 0}, {}}\n");
 }
 
 }  // namespace

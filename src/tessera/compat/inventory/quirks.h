@@ -27,6 +27,8 @@ constexpr Quirk kLowerSharesPass{4};
 constexpr Quirk kLookAlikeChannelIsMade{4};
 // A change of a channel uses up as much of an event's revisions as an amendment.
 constexpr Quirk kEveryRevisionWeighs{4};
+// A refund has no record in the feed of orders, so its order's purchase shows it.
+constexpr Quirk kRefundLeavesNoEdit{5};
 
 // An order of format 1 keeps its payload's checksum.
 inline Checksum kept_checksum_of(const Request& request) {

@@ -5,6 +5,7 @@
 
 #include "tessera/frontends/cli/cluster_flags.h"
 #include "tessera/frontends/cli/commands.h"
+#include "tessera/frontends/cli/following.h"
 #include "tessera/frontends/cli/init.h"
 #include "tessera/host/config/layout.h"
 #include "tessera/host/storage/data_directory.h"
@@ -35,12 +36,15 @@ void add_backup(CLI::App& app) {
   struct Flags {
     ClusterFlags cluster;
     std::string folder;
+    FollowFlags following;
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& command = *app.add_subcommand("backup", "Copy a running cluster into a new folder");
   command.add_option("folder", flags->folder, "Where to write the backup")->required();
   flags->cluster.add_to(command);
+  flags->following.add_to(command);
   command.callback([flags] {
+    if (flags->following.follow) return follow(flags->following, flags->cluster, flags->folder);
     backup::DraftFolder::remove_all_on_signals();
     const backup::Contents contents = backup::take(
         client::load_options(flags->cluster.file, KeyKind::kOperator, flags->cluster.key_folder()),
@@ -53,22 +57,23 @@ void add_backup(CLI::App& app) {
 
 void add_verify(CLI::App& app) {
   struct Flags {
-    std::string folder;
+    BackupFlags backup;
     std::string scratch;
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& command = *app.add_subcommand("verify-backup", "Check a backup, without its cluster");
-  command.add_option("backup", flags->folder, "The backup's folder")->required();
+  flags->backup.add_to(command);
   command.add_option("--scratch", flags->scratch,
-                     "A folder with room for the largest group (default: the temporary folder)");
+                     "A folder with room for the largest group, and for all of a following "
+                     "backup's point (default: the temporary folder)");
   command.callback([flags] {
     backup::DraftFolder::remove_all_on_signals();
-    const backup::Contents contents = backup::read_contents(flags->folder);
-    backup::verify(flags->folder, contents,
-                   flags->scratch.empty() ? std::filesystem::temp_directory_path()
-                                          : backup::Path(flags->scratch));
-    fmt::print("{} is intact.\n", flags->folder);
-    print_groups(contents);
+    const backup::Path scratch = flags->scratch.empty() ? std::filesystem::temp_directory_path()
+                                                        : backup::Path(flags->scratch);
+    const ChosenBackup chosen(flags->backup, scratch / "tessera-point");
+    backup::verify(chosen.folder, chosen.contents, scratch);
+    fmt::print("{} is intact.\n{}", flags->backup.folder, chosen.extent);
+    print_groups(chosen.contents);
   });
 }
 
@@ -86,13 +91,13 @@ void require_format(const backup::Contents& contents, unsigned format) {
 
 void add_restore(CLI::App& app) {
   struct Flags {
-    std::string backup;
+    BackupFlags backup;
     InitFlags init;
     bool accept_loss = false;
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& command = *app.add_subcommand("restore", "Found a new cluster with a backup's state");
-  command.add_option("backup", flags->backup, "The backup's folder")->required();
+  flags->backup.add_to(command);
   flags->init.add_to(command);
   command.add_flag("--accept-loss", flags->accept_loss,
                    "Restore a backup that lacks a group, without that group's events");
@@ -100,16 +105,17 @@ void add_restore(CLI::App& app) {
   command.get_option("--log-format")->description("It must be as in the backup")->default_str("");
   command.callback([flags, &command] {
     backup::DraftFolder::remove_all_on_signals();
-    const backup::Contents contents = backup::read_contents(flags->backup);
     InitFlags& init = flags->init;
+    const ChosenBackup chosen(flags->backup, init.folder);
+    const backup::Contents& contents = chosen.contents;
     if (command.count("--groups") == 0) {
       init.founding.groups =
           std::ranges::count(contents.groups, false, &backup::SavedGroup::retired);
     }
     if (command.count("--log-format") > 0) require_format(contents, init.founding.format);
-    cluster::PortLeases ports(config::cluster_file_in(init.folder));
+    cluster::PortLeases ports(config::cluster_file_in(init.folder), init.founding.ports);
     const backup::Restored restored = backup::restore(
-        flags->backup, contents, init.folder, init.groups(ports),
+        chosen.folder, contents, init.folder, init.groups(ports),
         init.founding.applied_to(init.group_lists.empty() ? kLocalSettings : Settings{}),
         flags->accept_loss);
     for (const GroupId group : restored.lost) {
@@ -118,8 +124,8 @@ void add_restore(CLI::App& app) {
                  "is archived, or is as it was before it moved there.\n",
                  group);
     }
-    fmt::print("Restored into {}, with new keys. The old cluster must never sell again.\n",
-               init.folder);
+    fmt::print("Restored into {}, with new keys. The old cluster must never sell again.\n{}",
+               init.folder, chosen.extent);
     print_founders(config::cluster_file_in(init.folder), restored.cluster, 0);
   });
 }

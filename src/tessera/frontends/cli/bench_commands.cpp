@@ -22,6 +22,8 @@ namespace {
 
 constexpr size_t kReplicasPerGroup = 5;
 constexpr size_t kMaxLocalGroups = 200;
+// Some 30 million requests. The rest of a record goes to disk.
+constexpr uint64_t kMaxRecordMemoryBytes = 1024 * kMiB;
 // The demo stays within a small laptop's means, whatever it runs on.
 constexpr uint64_t kDemoDiskBytes = 1024 * kMiB;
 constexpr uint64_t kDemoMemoryBytes = 2048 * kMiB;
@@ -98,7 +100,8 @@ bench::Plan plan_of(const BenchFlags& flags, workload::Workload workload) {
   if (flags.start_at_s > 0) plan.start_at = static_cast<UnixMs>(flags.start_at_s * 1000);
   plan.threads = flags.threads;
   plan.timeout = workload::from_seconds(flags.timeout_s);
-  plan.spool = {.memory_bytes = flags.memory_bytes / 4, .folder = flags.dir};
+  plan.spool = {.memory_bytes = std::min(flags.memory_bytes / 8, kMaxRecordMemoryBytes),
+                .folder = flags.dir};
   plan.show_progress = flags.progress;
   return plan;
 }
@@ -179,7 +182,8 @@ void write_report(const std::string& file, std::string_view text, std::ios::open
 
 // What this share's queues and record will take, roughly.
 size_t generator_bytes(const BenchFlags& flags, const bench::Plan& plan) {
-  constexpr double kBytesPerRequest = 100;
+  constexpr double kRecordedBytes = 40;
+  constexpr double kQueuedBytes = 100;
   constexpr double kQueueSeconds = 30;
   const double seconds = workload::seconds_of(plan.workload.duration);
   const double rate = flags.rate / plan.share.count;
@@ -187,7 +191,8 @@ size_t generator_bytes(const BenchFlags& flags, const bench::Plan& plan) {
       std::ranges::max(plan.workload.traffic.payload_bytes, {}, &workload::Pair::first).first;
   // This is mostly room for each thread to start a segment of the heap of its own.
   const double in_flight = std::min(rate * largest_payload, 1024.0 * kMiB);
-  return static_cast<size_t>(rate * (seconds + kQueueSeconds) * kBytesPerRequest + in_flight);
+  const double record = std::min<double>(rate * seconds * kRecordedBytes, plan.spool.memory_bytes);
+  return static_cast<size_t>(record + rate * kQueueSeconds * kQueuedBytes + in_flight);
 }
 
 void run_and_report(const BenchFlags& flags, bench::Plan plan, bool show_reply_shares = false) {

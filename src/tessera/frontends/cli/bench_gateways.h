@@ -19,6 +19,9 @@ struct BenchGateways {
   size_t threads = 0;
   bool by_group = false;
   size_t connections = bench::Gateways{}.connections;
+  bool http2 = false;
+  size_t batch_items = 0;
+  bool counted_keys = false;
   std::string certificate;
   std::string key;
 

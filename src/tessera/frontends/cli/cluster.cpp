@@ -53,13 +53,14 @@ void up(const UpFlags& flags, bool describes_cluster) {
   const fs::path file = config::cluster_file_in(flags.folder);
   fs::create_directories(flags.folder);
   const os::Descriptor lock = os::lock_folder(flags.folder);
-  cluster::PortLeases ports(file);
+  cluster::PortLeases ports(file, flags.founding.ports);
   if (!fs::exists(file)) {
     cluster::found_cluster(file, ports.lease_groups(flags.founding.groups, flags.founding.replicas),
                            flags.founding.applied_to(kLocalSettings), flags.founding.format);
   } else if (describes_cluster) {
-    throw std::runtime_error(fmt::format(
-        "{} exists; --groups, --replicas and --set are for a new cluster only", file.string()));
+    throw std::runtime_error(
+        fmt::format("{} exists; --groups, --replicas, --ports and --set are for a new cluster only",
+                    file.string()));
   }
   const cluster::DetachedCluster processes(flags.folder);
   std::string url;
@@ -99,7 +100,9 @@ void add_cluster_commands(CLI::App& app) {
       ->expected(1)
       ->allow_extra_args(false);
   start.callback([flags, &start] {
-    up(*flags, start.count("--groups") + start.count("--replicas") + start.count("--set") > 0);
+    up(*flags, start.count("--groups") + start.count("--replicas") + start.count("--ports") +
+                       start.count("--set") >
+                   0);
   });
 
   CLI::App& stop = *command.add_subcommand("down", "Stop its processes, and keep its data");

@@ -15,12 +15,15 @@ void add_founding_commands(CLI::App& app);
 void add_serve(CLI::App& app, const admin::Build& build);
 void add_vouch(CLI::App& app);
 void add_status(CLI::App& app);
+void add_can_stop(CLI::App& app);
 void add_bench_commands(CLI::App& app);
 void add_membership_commands(CLI::App& app);
 void add_upgrade_commands(CLI::App& app);
+void add_key_commands(CLI::App& app);
 void add_group_commands(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_event_commands(CLI::App& app);
 void add_sale_commands(CLI::App& app);
+void add_feed_commands(CLI::App& app);
 
 }  // namespace tessera::cli

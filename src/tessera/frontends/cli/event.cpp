@@ -69,7 +69,7 @@ void export_orders(SaleSession& session, bool byte_order_mark) {
   if (byte_order_mark && session.wants_json()) throw json::Error("--bom is for CSV, not --json");
   session.index();  // So that a refusal comes before any output.
   if (byte_order_mark) write_output("\xEF\xBB\xBF");
-  if (!session.wants_json()) write_output(order_csv_header());
+  if (!session.wants_json()) write_output(order_csv_header(session.event()));
   for (api::ExportOrders next{.with_payloads = session.wants_json()};;) {
     const client::Reply reply = session.read_page(next);
     const std::vector<api::Order>& orders = reply.as<api::OrderPage>().orders;
@@ -83,9 +83,23 @@ void export_orders(SaleSession& session, bool byte_order_mark) {
         session.print(order.as_object());
     } else {
       for (const api::Order& order : orders)
-        write_output(order_csv(order, session.index_for(reply)));
+        write_output(order_csv(session.event(), order, session.index_for(reply)));
     }
   }
+}
+
+void add_cancel(CLI::App& event) {
+  const auto yes = std::make_shared<bool>();
+  const auto cancel = [yes](SaleSession& session) {
+    if (!*yes) throw CLI::ValidationError("--yes", "it was given as false, so nothing is done");
+    if (api::is_series(session.event(/*needs_id=*/true)))
+      throw json::Error("cancel a series date by date");
+    session.run(api::CancelEvent{});
+  };
+  SaleSession::add(event, "cancel", "End the sale for good, and refund every order", Kind::kKeyed,
+                   KeyKind::kOperator, cancel)
+      .add_flag("--yes", *yes, "Confirms the cancellation")
+      ->required();
 }
 
 void add_archive(CLI::App& event) {
@@ -130,7 +144,9 @@ void add_event_commands(CLI::App& app) {
                    Kind::kPlain, KeyKind::kOperator,
                    [=](SaleSession& session) { export_orders(session, *bom); })
       .add_flag("--bom", *bom, "Start with the byte-order mark by which Excel knows UTF-8");
+  add_cancel(event);
   add_archive(event);
+  add_series_commands(app);
 }
 
 }  // namespace tessera::cli

@@ -164,6 +164,9 @@ void add_corrections(CLI::App& event) {
       ->option_text("POOL COUNT")
       ->allow_extra_args(false);
   aside.add_window(" to follow the event");
+  aside.app.add_flag_callback(
+      "--allow-empty", [flags = aside.flags] { flags->body["allow_empty"] = true; },
+      "Make it even without places, for refunds to fill");
 
   Subcommand open(event, "open-channel", "Give a channel's places to the general sale",
                   change_places<json::read_open_channel>);

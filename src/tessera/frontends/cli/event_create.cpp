@@ -32,6 +32,7 @@ struct CreateFlags {
   std::optional<std::string> closes_at;
   uint64_t expected_demand = 0;
   std::optional<GroupId> group;
+  std::optional<std::string> series;
   bool dry_run = false;
   bool only_new = false;
   std::optional<std::string> confirm;
@@ -144,6 +145,7 @@ client::Reply send_addition(SaleSession& session, const json::Proposal& proposal
 
 void add_seats(SaleSession& session, const CreateFlags& flags) {
   const json::Proposal proposal = proposal_of(flags);
+  if (api::is_series(session.event())) throw json::Error("a series has no places; name a date");
   const api::SeatIndex& event = session.index();
   const manifest::Import import =
       import_of(flags, manifest::options_for_adding_to(event.manifest()));
@@ -192,30 +194,61 @@ void accept_if_repeated(SaleSession& session, const std::string& name, manifest:
   if (entry != nullptr && is_repeat_of(event, *entry)) import.problems.clear();
 }
 
-void create(SaleSession& session, const CreateFlags& flags) {
+std::string name_of(const CreateFlags& flags) {
   const json::Value named = json::Object{{"name", flags.name}};
   json::Fields fields(named);
-  json::read_event_name(fields);
+  return json::read_event_name(fields);
+}
+
+void create(SaleSession& session, const CreateFlags& flags) {
+  const std::string name = name_of(flags);
   manifest::Import import = import_of(flags, options_for_creation(flags));
   if (!flags.dry_run && !import.problems.empty() && import.was_read_whole())
-    accept_if_repeated(session, flags.name, import);
+    accept_if_repeated(session, name, import);
   refuse_if_any(session, import.problems);
 
   json::Object out;
   if (!flags.dry_run) {
-    out = session.to_json(session.require_done(session.client().create_event({flags.name,
-                                                                              import.manifest,
-                                                                              flags.expected_demand,
-                                                                              flags.group,
-                                                                              session.timeout(),
-                                                                              {},
-                                                                              import.older_readings,
-                                                                              import.origin})));
+    out = session.to_json(session.require_done(session.client().create_event(
+        {.name = name,
+         .manifest = import.manifest,
+         .expected_demand = flags.expected_demand,
+         .group = flags.group,
+         .timeout = session.timeout(),
+         .older_readings = import.older_readings,
+         .origin = import.origin,
+         .series = flags.series ? session.id_of(*flags.series) : 0})));
   }
   json::write_summary(out, import.manifest);
   put_ignored(out, import);
   if (flags.list_seats) out["rows"] = rows_of(import.manifest);
   session.print(out);
+}
+
+void create_series(SaleSession& session, const CreateFlags& flags) {
+  const manifest::ImportOptions options = options_for_creation(flags);
+  session.print(session.require_done(session.client().create_event(
+      {.name = name_of(flags),
+       .manifest = api::series_manifest(options.terms, decimals_of(options)),
+       .expected_demand = flags.expected_demand,
+       .group = flags.group,
+       .timeout = session.timeout(),
+       .is_series = true})));
+}
+
+void add_terms_flags(CLI::App& command, CreateFlags& flags) {
+  command.add_option("--decimals", flags.decimals, "The currency's (default: 2)")
+      ->check(CLI::Range(api::kMaxDecimals));
+  command.add_option("--max-per-buyer", flags.max_per_buyer,
+                     "Held and sold places (default: no limit)");
+  add_duration(command, "--hold-time", flags.hold_time, "How long a hold lasts");
+  add_duration(command, "--max-hold-time", flags.max_hold_time,
+               "With extensions (default: twice that)");
+  command.add_option("--opens-at", flags.opens_at, "Such as 2031-05-01T10:00:00+02:00");
+  command.add_option("--closes-at", flags.closes_at, "In the same form");
+  command.add_option("--expected-demand", flags.expected_demand,
+                     "Decides its group; any unit that all events share");
+  command.add_option("--group", flags.group, "Put it in this group");
 }
 
 // Returns --csv.
@@ -242,18 +275,8 @@ void add_event_create(CLI::App& event) {
   auto* grid = command.add_option("--grid", flags->grid, "A plain venue: SECTIONSxROWSxSEATS")
                    ->excludes(csv);
   command.add_option("--standing", flags->standing, "Standing places beside the grid")->needs(grid);
-  command.add_option("--decimals", flags->decimals, "The currency's (default: 2)")
-      ->check(CLI::Range(api::kMaxDecimals));
-  command.add_option("--max-per-buyer", flags->max_per_buyer,
-                     "Held and sold places (default: no limit)");
-  add_duration(command, "--hold-time", flags->hold_time, "How long a hold lasts");
-  add_duration(command, "--max-hold-time", flags->max_hold_time,
-               "With extensions (default: twice that)");
-  command.add_option("--opens-at", flags->opens_at, "Such as 2031-05-01T10:00:00+02:00");
-  command.add_option("--closes-at", flags->closes_at, "In the same form");
-  command.add_option("--expected-demand", flags->expected_demand,
-                     "Decides its group; any unit that all events share");
-  command.add_option("--group", flags->group, "Put it in this group");
+  add_terms_flags(command, *flags);
+  command.add_option("--series", flags->series, "Make it a date of this series");
   command.add_flag("--dry-run", flags->dry_run, "Only check the venue; needs no cluster");
   command.add_flag("--list-seats", flags->list_seats, "Also print every row's seats");
 
@@ -267,6 +290,20 @@ void add_event_create(CLI::App& event) {
                   "The file has only new places; needs --dry-run, and then --confirm");
   adding.add_option("--confirm", flags->confirm,
                     "The confirmation that the dry run of --only-new printed");
+}
+
+void add_series_commands(CLI::App& app) {
+  CLI::App& series =
+      *app.add_subcommand("series", "Create a series; `event` manages it and its dates")
+           ->require_subcommand(1)
+           ->group("Selling");
+  const auto flags = std::make_shared<CreateFlags>();
+  CLI::App& command =
+      SaleSession::add(series, "create", "Create a series, without dates; safe to repeat",
+                       SaleSession::Kind::kCatalogue, KeyKind::kOperator,
+                       [flags](SaleSession& session) { create_series(session, *flags); });
+  command.add_option("name", flags->name, "The series' name")->required();
+  add_terms_flags(command, *flags);
 }
 
 }  // namespace tessera::cli

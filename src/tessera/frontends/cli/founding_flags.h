@@ -5,6 +5,7 @@
 #include "tessera/host/config/cluster.h"
 #include "tessera/host/config/settings.h"
 #include "tessera/replication/wire/request.h"
+#include "tessera/tools/cluster/ports.h"
 
 namespace tessera::cli {
 
@@ -17,6 +18,7 @@ struct FoundingFlags {
   size_t replicas = 5;
   std::vector<std::string> assignments;
   unsigned format = kLogFormat;
+  cluster::PortLeases::Range ports = cluster::PortLeases::kUsualRange;
 
   void add_to(CLI::App& command) {
     command.add_option("--groups", groups, "Groups on this machine's loopback")
@@ -25,6 +27,10 @@ struct FoundingFlags {
     command.add_option("--replicas", replicas, "Replicas in each of them")
         ->check(CLI::IsMember({1, 3, 5, 7}))
         ->capture_default_str();
+    command.add_option("--ports", ports, "The range that their ports come from")
+        ->type_name("FIRST-LAST")
+        ->delimiter('-')
+        ->default_str("10000-31999");
     command.add_option("--set", assignments, "A setting, as KEY=VALUE")->allow_extra_args(false);
     command
         .add_option("--log-format", format,

@@ -1,16 +1,20 @@
 #include "tessera/frontends/gateway/gateway.h"
 
-#include <fmt/core.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "tessera/frontends/cli/cluster_flags.h"
 #include "tessera/frontends/cli/commands.h"
+#include "tessera/host/config/key_watch.h"
 #include "tessera/host/config/text_file.h"
 #include "tessera/host/config/tokens.h"
 #include "tessera/host/net/atlas.h"
 #include "tessera/host/os/cores.h"
 #include "tessera/host/os/signals.h"
 #include "tessera/host/server/logging.h"
+#include "tessera/tickets/json/scalars.h"
 
 namespace tessera::cli {
 namespace {
@@ -25,6 +29,7 @@ struct GatewayFlags {
   gateway::Options options{.server = {.port = gateway::kDefaultPort, .threads = default_threads()}};
   bool sale_only = false;
   std::string url_file;
+  std::string public_file;
   std::vector<double> loss;
 };
 
@@ -37,11 +42,90 @@ void add_milliseconds(CLI::App& command, const std::string& name, Duration& valu
       ->default_str(std::to_string(value / 1ms));
 }
 
+// IDs only, since a name may pass to an event that is not meant to be public.
+std::vector<api::EventId> read_public_events(const std::string& file) {
+  std::vector<api::EventId> events;
+  const std::string text = config::read_text(file);
+  if (text.find('\0') != std::string::npos)
+    throw std::runtime_error(fmt::format("{}: save it as UTF-8", file));
+  for (absl::string_view line :
+       absl::StrSplit(absl::StripPrefix(text, config::kByteOrderMark), absl::ByAnyChar("\r\n"))) {
+    const std::string word(absl::StripAsciiWhitespace(line.substr(0, line.find('#'))));
+    if (word.empty()) continue;
+    if (events.emplace_back(json::parse_event(word).value_or(api::kCatalogue)) != api::kCatalogue)
+      continue;
+    throw std::runtime_error(
+        fmt::format("{}: {} is not an event's ID, such as evt_65536", file, json::quote(word)));
+  }
+  return events;
+}
+
+class TokenFiles {
+ public:
+  explicit TokenFiles(const GatewayFlags& flags) {
+    files_.emplace_back(flags.cluster.key_folder(), config::Holder::kSale);
+    if (!flags.sale_only)
+      files_.emplace_back(flags.cluster.key_folder(), config::Holder::kOperator);
+  }
+
+  // A broken file does not hold up the other.
+  void refresh(http::Server& server) {
+    for (config::TokenWatch& file : files_) {
+      if (!file.refresh()) continue;
+      gateway::set_tokens(server, tokens());
+      std::vector<std::string> names;
+      for (const config::Token& token : file.tokens()) names.push_back(token.name);
+      if (file.problem().empty()) {
+        spdlog::info("it has read a file with these tokens: {}", fmt::join(names, ", "));
+      } else {
+        spdlog::warn("it keeps its earlier tokens: {}", file.problem());
+      }
+    }
+  }
+
+  [[nodiscard]] gateway::Tokens tokens() const {
+    gateway::Tokens tokens{.sale = files_[0].tokens()};
+    if (files_.size() > 1) tokens.operators = files_[1].tokens();
+    return tokens;
+  }
+
+ private:
+  std::vector<config::TokenWatch> files_;
+};
+
+gateway::Access read_access(const GatewayFlags& flags, const TokenFiles& files) {
+  gateway::Access access{files.tokens()};
+  if (!flags.public_file.empty()) access.public_events = read_public_events(flags.public_file);
+  return access;
+}
+
+void reload_gateway(http::Server& server, const GatewayFlags& flags, TokenFiles& files) try {
+  // The signal says that the files are whole, so their second reading need not wait.
+  files.refresh(server);
+  gateway::reload(server, read_access(flags, files));
+  spdlog::info("SIGHUP: it has read its certificate and public events again");
+} catch (const std::exception& error) {
+  spdlog::warn("SIGHUP: it keeps its earlier certificate and public events: {}", error.what());
+}
+
+void refresh_and_log(config::KeyWatch& keys) {
+  const std::string before = keys.problem();
+  if (keys.refresh()) spdlog::info("it has taken its changed key files");
+  if (!keys.problem().empty() && keys.problem() != before)
+    spdlog::warn("it keeps its earlier key: {}", keys.problem());
+}
+
 // Its clients refuse a file by the same rule, but as part of a library they print nothing.
-void watch_file_until(const sigset_t& stops, const client::Options& options) {
+void watch_file_until(const sigset_t& stops, const client::Options& options,
+                      const std::function<void(bool hung_up)>& on_turn) {
   constexpr timespec kGap{.tv_sec = 1};
   net::Atlas atlas(options.cluster, {.file = options.cluster_file});
-  for (std::string told; sigtimedwait(&stops, nullptr, &kGap) < 0;) {
+  config::KeyWatch keys(options.keys);
+  for (std::string told;;) {
+    const int signal = sigtimedwait(&stops, nullptr, &kGap);
+    if (signal >= 0 && signal != SIGHUP) return;
+    on_turn(signal == SIGHUP);
+    refresh_and_log(keys);
     atlas.refresh();
     const std::string problem = atlas.file_problem();
     if (std::exchange(told, problem) == problem) continue;
@@ -54,9 +138,9 @@ void watch_file_until(const sigset_t& stops, const client::Options& options) {
 }
 
 void run(GatewayFlags& flags) {
-  // A gateway has nothing to reload, and a closed terminal is no reason to drop the calls in hand.
-  std::signal(SIGHUP, SIG_IGN);
-  const sigset_t stops = os::block_stop_signals();
+  sigset_t stops = os::block_stop_signals();
+  sigaddset(&stops, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &stops, nullptr);
   const server::Logging logging("gateway");
 
   const std::filesystem::path keys = flags.cluster.key_folder();
@@ -66,11 +150,9 @@ void run(GatewayFlags& flags) {
   const std::array parts{&loss.rate, &loss.burst, &loss.shared, &loss.duplicate};
   for (size_t i = 0; i < flags.loss.size(); ++i) *parts.at(i) = flags.loss[i];
   loss.seed = config::random_uid().low;
-  options.tokens.sale = config::load_tokens(keys, config::Holder::kSale);
-  if (!flags.sale_only) {
-    options.tokens.operators = config::load_tokens(keys, config::Holder::kOperator);
-    options.client.keys.operators = config::load_keys(keys, config::Holder::kOperator).operators;
-  }
+  TokenFiles tokens(flags);
+  options.access = read_access(flags, tokens);
+  if (!flags.sale_only) config::load_key(options.client.keys, KeyKind::kOperator);
 
   const auto server = gateway::start(options);
   if (server->max_connections() < options.server.limits.max_connections) {
@@ -80,7 +162,10 @@ void run(GatewayFlags& flags) {
   fmt::print("gateway listening on {}\n", server->url());
   std::fflush(stdout);
   if (!flags.url_file.empty()) config::replace_text(flags.url_file, server->url() + "\n");
-  watch_file_until(stops, options.client);
+  watch_file_until(stops, options.client, [&](bool hung_up) {
+    tokens.refresh(*server);
+    if (hung_up) reload_gateway(*server, flags, tokens);
+  });
 }
 
 }  // namespace
@@ -103,6 +188,8 @@ void add_gateway_command(CLI::App& app) {
   command.add_flag("--allow-plain-http", server.allow_plain_http,
                    "Listen beyond loopback without TLS, as behind a proxy");
   command.add_flag("--sale-only", flags->sale_only, "Run without the operator's key and tokens");
+  command.add_option("--public-events", flags->public_file,
+                     "A file of event IDs, whose seats' states need no token");
   command.add_option("--threads", server.threads, "I/O threads")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();

@@ -10,24 +10,26 @@
 #include "tessera/frontends/cli/replacements.h"
 #include "tessera/host/admin/procedures.h"
 #include "tessera/host/client/roster.h"
+#include "tessera/host/config/address.h"
 #include "tessera/host/config/layout.h"
+#include "tessera/host/config/zones.h"
 #include "tessera/host/net/atlas.h"
 #include "tessera/tools/cluster/founding.h"
 
 namespace tessera::cli {
 namespace {
 
-constexpr const char* kGroupHelp = "A group's replicas, as HOST:PORT,HOST:PORT,...";
+constexpr const char* kGroupHelp = "A group's replicas, as HOST:PORT[@ZONE],...";
 
 config::Group parse_group(const std::string& list) {
-  config::Group group{absl::StrSplit(list, ',')};
-  for (std::string& name : group.names) absl::StripAsciiWhitespace(&name);
-  return group;
+  std::vector<std::string> entries = absl::StrSplit(list, ',');
+  for (std::string& entry : entries) absl::StripAsciiWhitespace(&entry);
+  return config::group_of(std::move(entries));
 }
 
 void init(const InitFlags& flags) {
   const std::filesystem::path file = config::cluster_file_in(flags.folder);
-  cluster::PortLeases ports(file);
+  cluster::PortLeases ports(file, flags.founding.ports);
   const config::Cluster founded = cluster::found_cluster(
       file, flags.groups(ports), flags.founding.applied_to({}), flags.founding.format);
   fmt::print("Founded {}, with keys in {}.\n", file.string(),
@@ -74,11 +76,25 @@ void print_founders(const std::filesystem::path& file, const config::Cluster& cl
       fmt::print("  {:<22} {}   tessera serve -c {} -g {} -r {}\n", names[id],
                  config::default_data_folder(file, group, id).string(), file.string(), group, id);
     }
+    warn_of_one_host(cluster.groups[group]);
   }
   fmt::print(
       "Each replica's host needs the cluster file, the keys and its own directory.\n"
       "A group begins once all its replicas have been started.\n");
   warn_of_unresolved(cluster);
+}
+
+void warn_of_one_host(const config::Group& group) {
+  std::map<std::string, size_t> counts;
+  for (const std::string& name : group.names) ++counts[config::parse_name(name).host];
+  for (const auto& [host, count] : counts) {
+    if (count == 1 || 2 * count < group.names.size() || host.starts_with("127.") ||
+        host == "localhost")
+      continue;
+    fmt::print(stderr,
+               "Warning: {} has most of a group's replicas, so its loss would stop that group.\n",
+               host);
+  }
 }
 
 void warn_of_unresolved(const config::Cluster& cluster) {
@@ -98,7 +114,7 @@ void InitFlags::add_to(CLI::App& command) {
   founding.add_to(command);
   command.add_option("--group", group_lists, kGroupHelp)
       ->allow_extra_args(false)
-      ->excludes("--groups", "--replicas");
+      ->excludes("--groups", "--replicas", "--ports");
 }
 
 std::vector<config::Group> InitFlags::groups(cluster::PortLeases& ports) const {

@@ -22,5 +22,7 @@ void print_founders(const std::filesystem::path& file, const config::Cluster& cl
                     size_t first_group);
 // A name may be meant for a machine that is still to come, so it is no error.
 void warn_of_unresolved(const config::Cluster& cluster);
+// It is no error, since one address may be forwarded to several machines.
+void warn_of_one_host(const config::Group& group);
 
 }  // namespace tessera::cli

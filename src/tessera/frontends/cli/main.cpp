@@ -26,13 +26,16 @@ int main(int argc, char** argv) {
   add_vouch(app);
   add_gateway_command(app);
   add_status(app);
+  add_can_stop(app);
   add_bench_commands(app);
   add_membership_commands(app);
   add_group_commands(app);
   add_upgrade_commands(app);
+  add_key_commands(app);
   add_backup_commands(app);
   add_event_commands(app);
   add_sale_commands(app);
+  add_feed_commands(app);
 
   try {
     parse_strictly(app, argc, argv);

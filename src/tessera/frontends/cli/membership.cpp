@@ -7,6 +7,7 @@
 #include "tessera/frontends/cli/replacements.h"
 #include "tessera/host/admin/procedures.h"
 #include "tessera/host/client/roster.h"
+#include "tessera/host/config/zones.h"
 
 namespace tessera::cli {
 namespace {
@@ -39,7 +40,12 @@ void replace(const MemberFlags& flags) {
   const admin::Target place{flags.group, static_cast<ReplicaId>(flags.replica.value_or(0))};
   const auto rename = [&](config::Cluster& cluster) {
     config::name_of(cluster, place.group, place.replica);
-    cluster.groups[place.group].names[place.replica] = flags.address;
+    config::Group& group = cluster.groups[place.group];
+    std::vector<std::string> entries = config::entries_of(group);
+    entries[place.replica] = flags.address;
+    group = config::group_of(std::move(entries));
+    // Only its own zone, so that a group which is badly spread can be mended step by step.
+    if (!group.zones.empty()) config::require_minority_in(group.zones[place.replica], group);
   };
   record_missed_replacements(flags.cluster);
   client::Client asker(
@@ -50,7 +56,7 @@ void replace(const MemberFlags& flags) {
     config::validate(trial);
     client::require_every_group_heard_of(asker, trial);  // It is to be given to every host.
   });
-  admin::replace(client, place, flags.address, kPatience);
+  admin::replace(client, place, config::group_of({flags.address}).names[0], kPatience);
   const config::Cluster changed = config::edit_cluster(flags.cluster.file, rename);
   fmt::print(
       "Replica {0} of group {1} is now at {2}, and {3} says so.\n"
@@ -58,6 +64,7 @@ void replace(const MemberFlags& flags) {
       "  tessera serve -c {3} -g {1} -r {0}\n",
       place.replica, place.group, flags.address, flags.cluster.file);
   warn_of_unresolved(changed);
+  warn_of_one_host(changed.groups[place.group]);
 }
 
 }  // namespace
@@ -75,7 +82,7 @@ void add_membership_commands(CLI::App& app) {
   flags->cluster.add_to(move);
   move.add_option("-g,--group", flags->group, "The group")->required();
   move.add_option("-r,--replica", flags->replica, "The place in the group")->required();
-  move.add_option("address", flags->address, "The new machine, as HOST:PORT")->required();
+  move.add_option("address", flags->address, "The new machine, as HOST:PORT[@ZONE]")->required();
   move.callback([flags] { replace(*flags); });
 }
 

@@ -22,6 +22,12 @@ struct SaleFlags {
   std::optional<std::string> tier;
   std::optional<std::string> channel;
   bool split = false;
+  std::vector<std::string> dates;
+  bool same_seats = false;
+  std::optional<std::string> other;        // The order that a hold replaces, or a change's hold.
+  std::optional<std::string> other_event;  // Where that is.
+  PlaceFlags passed;
+  std::optional<std::string> to;
   Duration extension{};
   std::string reference;
   std::string payload_file;
@@ -36,19 +42,40 @@ CLI::App& add(CLI::App& app, const std::shared_ptr<SaleFlags>& flags, const char
               .group("Selling");
 }
 
+// It asks the same of each date.
+json::Object package_of(json::Object part, const SaleFlags& flags) {
+  json::Object package;
+  if (flags.same_seats) {
+    package["same_seats"] = part.at("best");
+    part.erase("best");
+  }
+  json::Array& parts = package["parts"].emplace_array();
+  for (const std::string& date : flags.dates) {
+    part["event"] = date;
+    parts.emplace_back(part);
+  }
+  return package;
+}
+
 void hold(SaleSession& session, const SaleFlags& flags) {
   json::Object request = flags.places.to_json();
-  request["buyer"] = flags.subject;
   if (flags.channel) request["channel"] = *flags.channel;
+  if (flags.other) request["replaces"] = json::Object{{"order", *flags.other}};
+  if (flags.other_event) request["replaces"].as_object()["event"] = *flags.other_event;
   if (flags.best) {
     json::Object best{{"count", *flags.best}, {"allow_split", flags.split}};
     if (flags.section) best["section"] = *flags.section;
     if (flags.tier) best["tier"] = *flags.tier;
     request["best"] = std::move(best);
   }
+  if (api::is_series(session.event()) == flags.dates.empty())
+    throw json::Error("a series needs --date for each date to hold, and other events take none");
+  if (!flags.dates.empty()) request = package_of(std::move(request), flags);
+  request["buyer"] = flags.subject;
   const json::Value value = std::move(request);
   json::Fields fields(value);
-  session.run(json::read_hold(fields, session.index()));
+  session.run(flags.dates.empty() ? json::read_hold(fields, session.index(), &session)
+                                  : json::read_package(fields, session));
 }
 
 std::optional<api::Places> part_of(SaleSession& session, const SaleFlags& flags) {
@@ -71,7 +98,22 @@ void buy(SaleSession& session, const SaleFlags& flags) {
 }
 
 void refund(SaleSession& session, const SaleFlags& flags) {
-  session.run(api::Refund{json::parse_order(flags.subject), part_of(session, flags)});
+  session.run(api::Refund{json::parse_order(flags.subject), part_of(session, flags),
+                          flags.channel.value_or("")});
+}
+
+void change_order(SaleSession& session, const SaleFlags& flags) {
+  json::Object request{{"reference", flags.reference}};
+  if (json::Object places = flags.places.to_json(); !places.empty()) request["give_up"] = places;
+  if (json::Object places = flags.passed.to_json(); !places.empty()) request["pass_on"] = places;
+  if (flags.to) request["to"] = *flags.to;
+  if (flags.other) request["hold"] = *flags.other;
+  if (flags.other_event) request["hold_event"] = *flags.other_event;
+  if (flags.channel) request["channel"] = *flags.channel;
+  const json::Value value = std::move(request);
+  json::Fields fields(value);
+  session.run(
+      json::read_change(json::parse_order(flags.subject), fields, session.index(), session));
 }
 
 void show_hold(SaleSession& session, const SaleFlags& flags) {
@@ -142,6 +184,21 @@ void add_writes(CLI::App& app, const std::shared_ptr<SaleFlags>& flags) {
   command->add_option("--section", flags->section, "Search this section only")->needs(best);
   command->add_option("--tier", flags->tier, "Search this tier only")->needs(best);
   command->add_flag("--split", flags->split, "Split the party if no seats adjoin")->needs(best);
+  auto* dates = command
+                    ->add_option("--date", flags->dates,
+                                 "In a series: hold this on that date; repeat it for each")
+                    ->allow_extra_args(false);
+  command
+      ->add_flag("--same-seats", flags->same_seats,
+                 "The best seats that are free on all those dates")
+      ->needs(best, dates);
+  auto* replaces =
+      command
+          ->add_option("--replaces", flags->other,
+                       "For an exchange: an order that is not to count against the limits")
+          ->excludes(dates);
+  command->add_option("--replaces-event", flags->other_event, "If that is on another date")
+      ->needs(replaces);
 
   command = &add(app, flags, "extend", "Give a hold a later deadline", Kind::kKeyed, extend);
   command->add_option("hold", flags->subject, "The hold's ID")->required();
@@ -161,6 +218,20 @@ void add_writes(CLI::App& app, const std::shared_ptr<SaleFlags>& flags) {
   command->add_option("order", flags->subject, "The order's ID")->required();
   flags->places.add_seats_to(*command, "Only these seats");
   flags->places.add_standing_to(*command, "Standing places, counting those refunded before");
+  command->add_option("--channel", flags->channel, "Send the seats to this channel");
+
+  command = &add(app, flags, "change", "Exchange an order's places, or pass them on", Kind::kKeyed,
+                 change_order);
+  command->add_option("order", flags->subject, "The order's ID")->required();
+  flags->places.add_seats_to(*command, "Refund these seats", "--give-up");
+  flags->places.add_standing_to(*command, "And this many standing places", "--give-up-standing");
+  command->add_option("--channel", flags->channel, "Send those seats to this channel");
+  auto* taken = command->add_option("--hold", flags->other, "Buy this hold in their place");
+  command->add_option("--hold-event", flags->other_event, "If it is on another date")->needs(taken);
+  flags->passed.add_seats_to(*command, "Pass these seats to another buyer", "--pass-on");
+  flags->passed.add_standing_to(*command, "And this many standing places", "--pass-on-standing");
+  command->add_option("--to", flags->to, "That buyer's number");
+  command->add_option("--reference", flags->reference, "Your name for the new order");
 }
 
 void add_reads(CLI::App& app, const std::shared_ptr<SaleFlags>& flags) {

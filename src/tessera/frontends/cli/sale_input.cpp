@@ -40,15 +40,16 @@ CLI::Option* add_duration(CLI::App& command, const std::string& flag, Duration& 
 
 uint64_t to_ms(Duration duration) { return duration / 1ms; }
 
-void PlaceFlags::add_seats_to(CLI::App& command, const std::string& help) {
+void PlaceFlags::add_seats_to(CLI::App& command, const std::string& help, const std::string& flag) {
   // With extra arguments allowed, the parser would read a label such as [Box] as a list.
-  command.add_option("--seats", seats, help)
+  command.add_option(flag, seats, help)
       ->option_text("SECTION ROW SEAT...")
       ->allow_extra_args(false);
 }
 
-void PlaceFlags::add_standing_to(CLI::App& command, const std::string& help) {
-  command.add_option("--standing", standing, help)->option_text("POOL COUNT");
+void PlaceFlags::add_standing_to(CLI::App& command, const std::string& help,
+                                 const std::string& flag) {
+  command.add_option(flag, standing, help)->option_text("POOL COUNT");
 }
 
 json::Object PlaceFlags::to_json(bool areas) const {
@@ -59,7 +60,8 @@ json::Object PlaceFlags::to_json(bool areas) const {
     if (areas && row.size() == 2)
       whole.push_back(json::Object{{"section", row[0]}, {"row", row[1]}});
     if (areas && !row.empty() && row.size() < 3) continue;
-    if (row.size() < 3) throw json::Error("--seats takes a section, a row and at least one seat");
+    if (row.size() < 3)
+      throw json::Error("seats are given as a section, a row and at least one seat");
     for (const std::string& seat : std::span(row).subspan(2)) {
       list.push_back(json::Object{{"section", row[0]}, {"row", row[1]}, {"seat", seat}});
     }

@@ -21,8 +21,10 @@ struct PlaceFlags {
   std::vector<std::vector<std::string>> seats;  // A section, a row, then seats.
   std::optional<std::pair<std::string, std::string>> standing;
 
-  void add_seats_to(CLI::App& command, const std::string& help);
-  void add_standing_to(CLI::App& command, const std::string& help);
+  void add_seats_to(CLI::App& command, const std::string& help,
+                    const std::string& flag = "--seats");
+  void add_standing_to(CLI::App& command, const std::string& help,
+                       const std::string& flag = "--standing");
   // As the gateway would get them, so that both read labels with the same code.
   // With `areas`, a section or a row may come without seats.
   [[nodiscard]] json::Object to_json(bool areas = false) const;

@@ -24,13 +24,20 @@ bool is_flat_object(const json::Value& value) {
          });
 }
 
-// The items have the same fields.
 void put_table(const json::Array& items, const std::string& indent, std::string& out) {
   std::vector<std::vector<std::string>> lines(1);
-  for (const auto& field : items.front().get_object()) lines[0].emplace_back(field.key());
+  for (const json::Value& item : items) {
+    for (const auto& field : item.get_object()) {
+      if (std::ranges::count(lines[0], std::string_view(field.key())) == 0)
+        lines[0].emplace_back(field.key());
+    }
+  }
   for (const json::Value& item : items) {
     lines.emplace_back();
-    for (const std::string& name : lines[0]) lines.back().push_back(scalar_text(item.at(name)));
+    for (const std::string& name : lines[0]) {
+      const json::Value* value = item.get_object().if_contains(name);
+      lines.back().push_back(value != nullptr ? scalar_text(*value) : "-");
+    }
   }
   std::vector<size_t> widths(lines[0].size());
   for (const auto& line : lines) {
@@ -118,29 +125,48 @@ json::Array rows_of(const api::Manifest& manifest, const api::SeatMap* map) {
   return rows;
 }
 
-std::string order_csv_header() {
-  return manifest::csv_line(std::vector<std::string>{"order", "reference", "buyer", "purchased_at",
-                                                     "section", "row", "seat", "tier",
-                                                     "price_minor", "status"});
+std::string order_csv_header(api::EventId event) {
+  std::vector<std::string> names{"order", "reference", "buyer", "purchased_at"};
+  if (api::is_series(event)) {
+    names.insert(names.end(), {"date", "date_order", "total_minor"});
+  } else {
+    names.insert(names.end(), {"section", "row", "seat", "tier", "price_minor", "status"});
+  }
+  if (api::is_date(event)) names.emplace_back("package");
+  return manifest::csv_line(names);
 }
 
-std::string order_csv(const api::Order& order, const api::SeatIndex& index) {
+std::string order_csv(api::EventId event, const api::Order& order, const api::SeatIndex& index) {
   std::string lines;
-  const auto add = [&](const api::SeatLabel& label, uint16_t tier, bool refunded) {
-    lines += manifest::csv_line(std::array<std::string, 10>{
-        json::order_text(order.id), json::utf8_only(order.reference), std::to_string(order.buyer),
-        json::time_text(order.time), json::utf8_only(label.section), json::utf8_only(label.row),
-        json::utf8_only(label.seat), json::utf8_only(index.manifest().tiers[tier].name),
-        std::to_string(index.price_of(tier, order.revision)), refunded ? "refunded" : "sold"});
+  const auto add_line = [&](std::initializer_list<std::string> rest) {
+    std::vector cells{json::order_text(order.id), json::utf8_only(order.reference),
+                      std::to_string(order.buyer), json::time_text(order.time)};
+    cells.insert(cells.end(), rest);
+    const api::OrderId package = order.lineage.package;
+    if (api::is_date(event)) cells.push_back(package != 0 ? json::order_text(package) : "");
+    lines += manifest::csv_line(cells);
+  };
+  for (const api::Part& part : order.lineage.parts)
+    add_line(
+        {json::event_text(part.event), json::order_text(part.order), std::to_string(part.total)});
+  const auto add = [&](const api::SeatLabel& label, uint16_t tier, bool refunded, bool passed) {
+    add_line({json::utf8_only(label.section), json::utf8_only(label.row),
+              json::utf8_only(label.seat), json::utf8_only(index.manifest().tiers[tier].name),
+              std::to_string(index.price_of(tier, order.revision)),
+              refunded ? "refunded"
+              : passed ? "passed"
+                       : "sold"});
   };
   const std::vector<api::SeatNumber> refunded = api::numbers_of(order.refunded.seats);
+  const std::vector<api::SeatNumber> passed = api::numbers_of(order.lineage.passed.seats);
   for (const api::SeatNumber seat : api::numbers_of(order.places.seats)) {
     add(index.label_of(seat), index.tier_number_of(seat),
-        std::ranges::binary_search(refunded, seat));
+        std::ranges::binary_search(refunded, seat), std::ranges::binary_search(passed, seat));
   }
   for (uint32_t place = 0; place < order.places.standing.count; ++place) {
     const api::Pool& pool = index.manifest().pools.at(order.places.standing.pool);
-    add({pool.name}, pool.tier, place < order.refunded.standing.count);
+    add({pool.name}, pool.tier, place < order.refunded.standing.count,
+        place < uint32_t{order.refunded.standing.count} + order.lineage.passed.standing.count);
   }
   return lines;
 }

@@ -16,8 +16,8 @@ std::string to_plain_text(const json::Object& object);
 // A table with a line for each unbroken run: its labels, or with `map` its seats' states.
 json::Array rows_of(const api::Manifest& manifest, const api::SeatMap* map = nullptr);
 
-// The export has a line for each place.
-std::string order_csv_header();
-std::string order_csv(const api::Order& order, const api::SeatIndex& index);
+// The export has a line for each place, or in a series for each part of a package.
+std::string order_csv_header(api::EventId event);
+std::string order_csv(api::EventId event, const api::Order& order, const api::SeatIndex& index);
 
 }  // namespace tessera::cli

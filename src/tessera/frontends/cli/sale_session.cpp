@@ -67,10 +67,14 @@ client::Client& SaleSession::client() {
   return *client_;
 }
 
-client::Reply SaleSession::look_up(api::EventId scope, api::Command command) {
+client::Reply SaleSession::look_up(api::EventId scope, const api::Command& command) {
   const bool writes = kind_ == Kind::kKeyed || kind_ == Kind::kRepeatable;
-  client::Reply reply = client().call(
-      {.event = scope, .command = std::move(command), .timeout = timeout_, .urgent = urgent_});
+  client::Reply reply =
+      client().call({.event = scope, .command = command, .timeout = timeout_, .urgent = urgent_});
+  // A package names several events.
+  if (const auto* find = std::get_if<api::FindEvent>(&command);
+      find != nullptr && find->name != event_text_ && reply.detail.empty())
+    reply.detail = "this is about " + json::quote(find->name);
   return require_done(writes ? operation_.after_look_up(std::move(reply)) : std::move(reply));
 }
 
@@ -106,6 +110,29 @@ const api::SeatIndex& SaleSession::index_for(const client::Reply& reply) {
     index_.reset();
   }
   return index();
+}
+
+api::EventId SaleSession::id_of(std::string_view reference) {
+  if (const std::optional<api::EventId> id = json::parse_event(reference); id > api::kCatalogue)
+    return *id;
+  const client::Reply reply = look_up(api::kCatalogue, api::FindEvent{std::string(reference)});
+  const auto& entry = reply.as<api::EventEntry>();
+  if (entry.name_reused && has_key()) throw json::name_reused(reference, entry.event);
+  return entry.event;
+}
+
+SaleSession::Found SaleSession::find(std::string_view reference) {
+  const api::EventId event = id_of(reference);
+  return {event, labels(event, 0)};
+}
+
+const api::SeatIndex& SaleSession::labels(api::EventId event, api::Revision least) {
+  const auto known = neighbours_.find(event);
+  if (known != neighbours_.end() && known->second.revision() >= least) return known->second;
+  const client::Reply reply =
+      look_up(event, api::ReadManifest{.even_archived = api::is_date(event)});
+  return neighbours_.insert_or_assign(event, index_of(reply.as<api::PackedManifest>()))
+      .first->second;
 }
 
 RequestId SaleSession::request_id() {
@@ -172,7 +199,7 @@ json::Object SaleSession::to_json(const client::Reply& reply) {
   json::Object object = json::make_object();
   const api::Result& result = reply.result.value();
   json::write_result(object, result, reply.stamp,
-                     json::has_labels(result) ? &index_for(reply) : nullptr);
+                     json::has_labels(result) ? &index_for(reply) : nullptr, this);
   return object;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "tessera/frontends/cli/cluster_flags.h"
@@ -9,6 +10,7 @@
 #include "tessera/host/client/outcome.h"
 #include "tessera/tickets/api/seat_index.h"
 #include "tessera/tickets/json/fields.h"
+#include "tessera/tickets/json/neighbours.h"
 
 namespace tessera::cli {
 
@@ -18,7 +20,7 @@ constexpr int kExitUnknown = 3;
 
 // One run of one command. A call that is not done is reported, and then throws CLI::RuntimeError
 // with its exit code.
-class SaleSession {
+class SaleSession final : public json::Neighbours {
  public:
   // What a command takes, beside its own flags.
   enum class Kind : uint8_t {
@@ -38,6 +40,10 @@ class SaleSession {
   const api::SeatIndex& index();
   // This one asks again if the event has been amended since. That ends the last index's life.
   const api::SeatIndex& index_for(const client::Reply& reply);
+
+  api::EventId id_of(std::string_view reference) override;
+  Found find(std::string_view reference) override;
+  const api::SeatIndex& labels(api::EventId event, api::Revision least) override;
 
   client::Client& client();
   [[nodiscard]] Duration timeout() const { return timeout_; }
@@ -69,7 +75,7 @@ class SaleSession {
                          json::Object extra) const;
 
  private:
-  client::Reply look_up(api::EventId scope, api::Command command);
+  client::Reply look_up(api::EventId scope, const api::Command& command);
   const api::PackedManifest& packed_manifest();
   // Draws a key if none was given.
   RequestId request_id();
@@ -90,6 +96,7 @@ class SaleSession {
   bool needs_id_ = false;
   std::optional<api::PackedManifest> packed_manifest_;
   std::optional<api::SeatIndex> index_;
+  std::map<api::EventId, api::SeatIndex> neighbours_;
 };
 
 }  // namespace tessera::cli

@@ -7,6 +7,7 @@
 #include "tessera/frontends/cli/heap.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/config/layout.h"
+#include "tessera/host/os/memory.h"
 #include "tessera/host/os/path.h"
 #include "tessera/host/server/vouch.h"
 
@@ -36,8 +37,9 @@ struct ServeFlags {
     cluster.add_to(command);
     command.add_option("-g,--group", group, "Its group, from 0")->required();
     command.add_option("-r,--replica", replica, "Its place in the group, from 0")->required();
-    command.add_option("--data", data,
-                       "Its data directory (default: gG-rR, beside the cluster file)");
+    command
+        .add_option("--data", data, "Its data directory (default: gG-rR, beside the cluster file)")
+        ->envname("TESSERA_DATA");
     command
         .add_option("--marks", marks,
                     "A folder that is never rolled back with the data (default: where the mark "
@@ -106,6 +108,14 @@ void vouch(const ServeFlags& flags) {
              config::replica_name(options.group, options.replica), number(*highest));
 }
 
+// The defaults suit 4 GiB and more. What the cluster file sets is left alone.
+void fit_to_memory(Settings& settings) {
+  for (const auto budget : {&Settings::pool_bytes, &Settings::retained_bytes}) {
+    if (settings.*budget != Settings{}.*budget) continue;
+    settings.*budget = std::clamp(os::usable_memory_bytes() / 16, 16 * kMiB, settings.*budget);
+  }
+}
+
 }  // namespace
 
 void add_vouch(CLI::App& app) {
@@ -153,6 +163,7 @@ void add_serve(CLI::App& app, const admin::Build& build) {
   command.callback([flags, build] {
     server::Options options = options_from(*flags);
     options.build = build;
+    fit_to_memory(options.cluster.settings);
     const std::jthread warmer = warm_heap(options.cluster.settings.warm_bytes, Warming::kStayAhead);
     try {
       server::serve(options);

@@ -11,6 +11,7 @@
 #include "tessera/host/admin/client.h"
 #include "tessera/host/admin/names.h"
 #include "tessera/host/admin/procedures.h"
+#include "tessera/host/admin/rotation.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/os/clock.h"
 #include "tessera/host/server/other_replicas.h"
@@ -29,6 +30,7 @@ struct Row {
   admin::Answered<admin::Status> status;
   int64_t clock_offset_ms = 0;  // The least that it can be, given how long the answer took.
   std::vector<std::string> warnings;
+  std::string zone;
 
   [[nodiscard]] bool ready() const { return status.value && status.value->report.ready; }
   [[nodiscard]] bool diverged() const {
@@ -80,6 +82,8 @@ void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
     row.warnings.emplace_back("its set-aside files hold committed entries that the group lacks");
   }
   std::ranges::copy(status.load.stalls, std::back_inserter(row.warnings));
+  if (!status.key_problem.empty())
+    row.warnings.push_back("it keeps its earlier key: " + status.key_problem);
   if (!status.file_problem.empty()) {
     row.warnings.push_back("it keeps to its earlier cluster file: " + status.file_problem);
   }
@@ -211,6 +215,12 @@ std::vector<std::string> rest_of_upgrade(const std::vector<Row>& rows) {
   return rest;
 }
 
+std::vector<std::string> rest_of_rotation(const std::vector<Row>& rows) {
+  admin::Roll roll;
+  for (const Row& row : rows) roll[row.target] = row.status;
+  return admin::rest_of_rotation(roll);
+}
+
 std::vector<Row> survey(const ClusterFlags& flags) {
   admin::Client client(config::load_cluster(flags.file),
                        config::load_keys(flags.key_folder(), config::Holder::kOperator));
@@ -223,6 +233,8 @@ std::vector<Row> survey(const ClusterFlags& flags) {
     const admin::Target target = targets[rows.size()];
     Row row{target, config::name_of(client.cluster(), target.group, target.replica),
             std::move(answer)};
+    const std::vector<std::string>& zones = client.cluster().groups[target.group].zones;
+    if (!zones.empty()) row.zone = zones[target.replica];
     if (row.status.value) examine(row, *row.status.value, from, to);
     if (const size_t listed = client.cluster().groups.size();
         row.status.value && row.status.value->load.groups > listed) {
@@ -279,7 +291,8 @@ void print_table(const std::vector<Row>& rows) {
              "PEAK MIB", "BUILD");
   std::string notes;
   for (const Row& row : rows) {
-    fmt::print(kName, row.target.group, row.target.replica, row.address);
+    fmt::print(kName, row.target.group, row.target.replica,
+               row.zone.empty() ? row.address : row.address + '@' + row.zone);
     const std::string name = config::replica_name(row.target.group, row.target.replica);
     for (const std::string& warning : row.warnings) notes += fmt::format("{}: {}\n", name, warning);
     if (!row.status.value) {
@@ -310,6 +323,9 @@ void print_table(const std::vector<Row>& rows) {
     notes += fmt::format("The upgrade to format {} is not finished:\n  {}\n", kLogFormat,
                          fmt::join(rest, "\n  "));
   }
+  if (const std::vector<std::string> rest = rest_of_rotation(rows); !rest.empty()) {
+    notes += fmt::format("A rotation of keys is not finished:\n  {}\n", fmt::join(rest, "\n  "));
+  }
   if (!notes.empty()) fmt::print("\n{}", notes);
 }
 
@@ -319,6 +335,7 @@ boost::json::object to_json(const Row& row) {
                            {"address", row.address},
                            {"ready", row.ready()}};
   json["warnings"] = boost::json::array(row.warnings.begin(), row.warnings.end());
+  if (!row.zone.empty()) json["zone"] = row.zone;
   if (!row.status.value) {
     json["error"] = row.status.error;
     return json;
@@ -361,7 +378,8 @@ void print_json(const std::vector<Row>& rows, const json::Array& groups) {
   const boost::json::object json{{"available", is_available(rows)},
                                  {"replicas", std::move(replicas)},
                                  {"groups", groups},
-                                 {"upgrade", boost::json::value_from(rest_of_upgrade(rows))}};
+                                 {"upgrade", boost::json::value_from(rest_of_upgrade(rows))},
+                                 {"rotation", boost::json::value_from(rest_of_rotation(rows))}};
   fmt::print("{}\n", boost::json::serialize(json));
 }
 

@@ -1,6 +1,9 @@
+find_package(spdlog REQUIRED)
+find_package(ZLIB REQUIRED GLOBAL)
+
 tessera_module(gateway
   USES admin api client config http json manifest
-  PRIVATE_LIBS Boost::url OpenSSL::Crypto absl::strings fmt::fmt)
+  PRIVATE_LIBS Boost::url OpenSSL::Crypto ZLIB::ZLIB absl::strings fmt::fmt spdlog::spdlog)
 
 # The page and the OpenAPI file are part of the program.
 file(GLOB assets CONFIGURE_DEPENDS page/* ${PROJECT_SOURCE_DIR}/openapi.yaml)

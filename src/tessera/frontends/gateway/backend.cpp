@@ -1,11 +1,24 @@
 #include "tessera/frontends/gateway/backend.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "tessera/base/prefetch.h"
 #include "tessera/host/os/clock.h"
 #include "tessera/tickets/api/placement.h"
 
 namespace tessera::gateway {
+namespace {
+
+void prefetch_after(const Errands& errands, size_t current) {
+  constexpr size_t kObjectBytes = 384;
+  if (current + 2 < errands.size()) prefetch(errands[current + 2].get(), sizeof(Errand));
+  if (current + 1 == errands.size()) return;
+  for (const void* object : errands[current + 1]->touched) prefetch(object, kObjectBytes);
+}
+
+}  // namespace
 
 GroupId Homes::of(api::EventId event) const {
   const auto found = moved_.find(event);
@@ -64,10 +77,11 @@ Errand& Backend::add(api::EventId event, client::Callback done) {
   return errand;
 }
 
-void Backend::submit(client::Request request, client::Callback done) {
+void Backend::submit(client::Request request, client::Callback done, Touched touched) {
   request.timeout = station_.timeout;
   Errand& errand = add(request.event, std::move(done));
   errand.request = std::move(request);
+  errand.touched = touched;
 }
 
 void Backend::create_event(client::PackedEvent event, client::Callback done) {
@@ -86,7 +100,8 @@ void Backend::amend_event(client::Amendment amendment, client::Callback done) {
 }
 
 void Backend::archive_event(api::EventId event, api::Archive archive, client::Callback done) {
-  add(event, std::move(done)).steps = [=, timeout = station_.timeout](auto& client, auto finish) {
+  add(event, std::move(done)).steps = [event, archive = std::move(archive),
+                                       timeout = station_.timeout](auto& client, auto finish) {
     client.archive_event(event, archive, std::move(finish), timeout);
   };
 }
@@ -110,12 +125,20 @@ void Backend::on_move(api::EventId event, api::Elsewhere place) {
   });
 }
 
+void Backend::log_silence(const std::string& reason) {
+  constexpr Duration kGap = 10s;
+  if (reason.empty() || os::now() < log_due_) return;
+  log_due_ = os::now() + kGap;
+  spdlog::warn("a call timed out: {}", reason);
+}
+
 void Backend::deliver() {
   {
     const std::lock_guard lock(mutex_);
     delivering_.swap(returned_);
   }
   for (std::unique_ptr<Errand>& errand : delivering_) {
+    prefetch_after(delivering_, &errand - delivering_.data());
     if (errand->reply.cause == client::Cause::kAnswered) {
       station_.silences.on_answered(errand->event);
       station_.silences.on_answered(api::group_scope(errand->group));
@@ -124,6 +147,7 @@ void Backend::deliver() {
       station_.homes.note(errand->event, {errand->reply.group});
       station_.on_answer(errand->reply.stages);
     }
+    if (errand->reply.cause == client::Cause::kTimedOut) log_silence(errand->reply.detail);
     errand->done(std::move(errand->reply));
     errand.reset();
   }

@@ -57,7 +57,7 @@ class Backend final : public Origin {
   // The threads' backends divide the senders' sockets among them.
   Backend(Station& station, Senders& senders);
 
-  void submit(client::Request request, client::Callback done);
+  void submit(client::Request request, client::Callback done, Touched touched = {});
   void create_event(client::PackedEvent event, client::Callback done);
   void amend_event(client::Amendment amendment, client::Callback done);
   void archive_event(api::EventId event, api::Archive archive, client::Callback done);
@@ -73,10 +73,12 @@ class Backend final : public Origin {
   static void work(Link& link);
   void take_back(Errands& errands) override;
   void on_move(api::EventId event, api::Elsewhere place) override;
+  void log_silence(const std::string& reason);
   void deliver();
 
   Station& station_;
   std::deque<Link> links_;
+  Instant log_due_;
   Errands delivering_;
   std::mutex mutex_;
   Errands returned_;

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "tessera/frontends/gateway/routes.h"
 #include "tessera/tickets/api/placement.h"
 #include "tessera/tickets/json/commands.h"
 
@@ -26,24 +27,31 @@ std::optional<Problem> problem_in(absl::FunctionRef<void()> work) {
 }
 
 client::Request build_request(const Call& call) {
-  client::Request request{
-      .event = call.event->id, .id = call.key, .abandoned = caller_has_left(call)};
+  client::Request request{.event = call.event->id,
+                          .id = call.key,
+                          .abandoned = caller_has_left(call)};
+  request.id_is_new = call.exchange->request().first_try;
+  call.neighbours.begin(/*needs_ids=*/call.key.has_value());
   json::Fields query = call.query_fields();
   if (call.is_write()) {
-    const json::Value parsed = json::parse(call.exchange->request().body);
+    const json::Document parsed(call.exchange->request().body);
     json::Fields body(parsed);
-    request.command = call.route.build({body, call.item, call.event->id, call.event->index});
+    request.command =
+        call.route.build({body, call.item, call.event->id, call.event->index, call.neighbours});
     request.payload = json::read_payload(body);
     body.finish();
   } else {
-    request.command = call.route.build({query, call.item, call.event->id, call.event->index});
+    request.command =
+        call.route.build({query, call.item, call.event->id, call.event->index, call.neighbours});
   }
   query.finish();
   return request;
 }
 
 // The read has given the stamp, and the news that the event is still there.
-http::Response render_manifest(const Call& call, json::Object body, Stamp stamp) {
+http::Response render_manifest(const Call& call, Stamp stamp) {
+  json::Writer body;
+  body["event"] = json::event_text(call.event->id);
   body["revision"] = call.event->index.revision();
   json::write_stamp(body, stamp);
   http::Response response = json_response(200, body);
@@ -52,7 +60,14 @@ http::Response render_manifest(const Call& call, json::Object body, Stamp stamp)
   return response.shared_rest ? response : to_response(problem_of(http::Fault::kNoRoom));
 }
 
-void fail(const SharedCall& call, const Problem& problem) {
+void fail(const SharedCall& call, Problem problem) {
+  if (call->neighbours.may_mend(problem.code == api::name_of(api::Status::kUnknownSeat))) {
+    return call->neighbours.mend([call](const client::Reply* failure) {
+      failure != nullptr ? answer_look_up(call, *failure) : call->route.serve(call);
+    });
+  }
+  // An earlier try may have taken effect while a date in the body still had that name.
+  problem.unknown |= problem.code == api::name_of(api::Status::kNameReused);
   if (problem.code != api::name_of(api::Status::kUnknownSeat) || call->has_newest) {
     return call->exchange->respond(to_response(problem));
   }
@@ -64,6 +79,11 @@ void fail(const SharedCall& call, const Problem& problem) {
 // The call outlasts both.
 template <class Work, class Then>
 void attempt_in(std::optional<http::Lane> lane, const SharedCall& call, Work work, Then then) {
+  if (!lane) {
+    std::optional<std::invoke_result_t<Work&>> result;
+    const std::optional<Problem> problem = problem_in([&] { result.emplace(work()); });
+    return result ? then(std::move(*result)) : fail(call, problem.value_or(Problem()));
+  }
   struct Attempt {
     void run() {
       problem = problem_in([this] { result = work(); });
@@ -77,18 +97,14 @@ void attempt_in(std::optional<http::Lane> lane, const SharedCall& call, Work wor
     std::invoke_result_t<Work&> result{};
     std::optional<Problem> problem;
   };
-  Attempt here{std::move(work), std::move(then)};
-  if (!lane) {
-    here.run();
-    return here.finish(call);
-  }
-  const auto away = std::make_shared<Attempt>(std::move(here));
+  const auto away = std::make_shared<Attempt>(Attempt{std::move(work), std::move(then)});
   call->services.loop.offload([away] { away->run(); }, [away, call] { away->finish(call); }, *lane);
 }
 
 bool needs_id(const Call& call) {
   // A key and a stream's cursor come as headers.
   if (call.key || (!call.is_write() && call.exchange->request().last_event_id)) return true;
+  if (call.route.path.ends_with("/cancel")) return true;
   const std::string_view item = call.route.path.substr(call.route.path.rfind('{') + 1);
   return json::needs_event_id(item.substr(0, item.find('}'))) ||
          std::ranges::any_of(call.query.get_object(),
@@ -103,6 +119,22 @@ void refuse_empty_body(const Call& call) {
   call.exchange->respond(to_response(problem));
 }
 
+// What the call's reference meant when it was last looked up.
+std::optional<Named> recall_name(Call& call) {
+  const std::optional<Named> named = call.services.events.recall(call.reference);
+  // A refusal names the event, and nothing would show that the one in the cache is archived by now.
+  if (!named || (named->reused && needs_id(call))) return std::nullopt;
+  call.recalled = named->event;
+  return named;
+}
+
+// Whether the call has its event without waiting.
+bool has_event(Call& call) {
+  if (call.event) return true;
+  if (const auto named = recall_name(call)) call.event = call.services.events.cached(named->event);
+  return call.event != nullptr;
+}
+
 void with_named(const SharedCall& call, Named named, std::function<void()> then) {
   if (named.reused && needs_id(*call)) return refuse_name(call, named.event);
   if (!may_wait_for(named.event, *call)) return;
@@ -115,14 +147,11 @@ void with_named(const SharedCall& call, Named named, std::function<void()> then)
       });
 }
 
-// Someone who has a hold waits for it.
-bool is_urgent(const Call& call) { return call.route.path.find("{hold}/") != std::string::npos; }
-
 void deliver(const SharedCall& call, client::Reply&& reply);
 
 // Its event has been archived, so the name may have gone to another.
 void ask_for_name_again(const SharedCall& call, const client::Reply& archived) {
-  call->services.events.find_id(call->reference, is_urgent(*call),
+  call->services.events.find_id(call->reference, is_urgent(call->route),
                                 [call, before = std::exchange(call->recalled, {}), archived](
                                     std::optional<Named> named, const client::Reply& why) {
                                   if (named && named->event == before)
@@ -171,19 +200,22 @@ void deliver(const SharedCall& call, client::Reply&& reply) {
       api::revision_of(*reply.result) > call->event->index.revision()) {
     return fetch_labels(call, std::move(reply));
   }
+  if (reply.result && !call->neighbours.can_show(*reply.result)) {
+    return call->neighbours.mend(
+        [call, reply = std::move(reply)](const client::Reply* failure) mutable {
+          failure != nullptr ? answer_look_up(call, *failure) : deliver(call, std::move(reply));
+        });
+  }
+  if (!reply.result || !json::is_large(*reply.result)) return call->respond(render(*call, reply));
   // A write has taken effect, so its answer is not turned away here.
   http::Claim waiting(call->is_write() ? nullptr : &call->services.rooms.backlog);
-  std::optional<http::Lane> lane;
-  if (reply.result && json::is_large(*reply.result)) {
-    const size_t items = json::items_in(*reply.result);
-    if (!waiting.grow_to(std::min(items, 2 * kHugeItems) * kItemBytes)) {
-      return call->exchange->respond(to_response(problem_of(http::Fault::kNoRoom)));
-    }
-    const bool sells = call->is_write() && call->route.role != Role::kOperator;
-    lane = sells ? http::Lane::kUrgent : lane_for(items > kHugeItems);
+  const size_t items = json::items_in(*reply.result);
+  if (!waiting.grow_to(std::min(items, 2 * kHugeItems) * kItemBytes)) {
+    return call->exchange->respond(to_response(problem_of(http::Fault::kNoRoom)));
   }
+  const bool sells = call->is_write() && call->route.role != Role::kOperator;
   attempt_in(
-      lane, call,
+      sells ? http::Lane::kUrgent : lane_for(items > kHugeItems), call,
       [call = call.get(), reply = std::move(reply), waiting = std::move(waiting)] {
         return render(*call, reply);
       },
@@ -208,23 +240,31 @@ std::function<bool()> caller_has_left(const Call& call) {
 }
 
 http::Response render(const Call& call, const client::Reply& reply) try {
-  json::Object body = json::make_object();
-  if (call.event) body["event"] = json::event_text(call.event->id);
-  if (call.event && reply.get<api::PackedManifest>() != nullptr) {
-    return render_manifest(call, std::move(body), reply.stamp);
+  if (call.event && reply.get<api::PackedManifest>() != nullptr)
+    return render_manifest(call, reply.stamp);
+  json::Writer body;
+  const bool logged = reply.stamp != Stamp{};
+  std::optional<Problem> problem;
+  if (!logged || !reply.is(api::Status::kOk)) {
+    problem = problem_of(reply);
+    problem->unknown = problem->unknown && call.is_write();
+    if (logged && reply.get<api::Unlisted>() != nullptr)
+      problem->detail.clear();  // It has its own.
+    write_problem(body, *problem);
   }
-  if (reply.stamp != Stamp{} && reply.result) {
-    json::write_result(body, *reply.result, reply.stamp, call.event ? &call.event->index : nullptr);
-    if (api::status_of(*reply.result) == api::Status::kOk) {
-      http::Response response = json_response(call.route.success, body);
-      // A read's answer is counted at once, since it may wait for its thread or have many takers.
-      if (call.is_write() || put_in(&call.services.rooms.reads, response)) return response;
-      return to_response(problem_of(http::Fault::kNoRoom));
-    }
+  // An entry names its event itself.
+  if (call.event && !(logged && reply.get<api::EventEntry>() != nullptr))
+    body["event"] = json::event_text(call.event->id);
+  if (logged && reply.result) {
+    json::write_result(body, *reply.result, reply.stamp, call.event ? &call.event->index : nullptr,
+                       &call.neighbours);
   }
-  Problem problem = problem_of(reply);
-  problem.unknown = problem.unknown && call.is_write();
-  return to_response(problem, body);
+  http::Response response =
+      problem ? problem_response(*problem, body) : json_response(call.route.success, body);
+  // A read's answer is counted at once, since it may wait for its thread or have many takers.
+  if (!problem && !call.is_write() && !put_in(&call.services.rooms.reads, response))
+    response = to_response(problem_of(http::Fault::kNoRoom));
+  return response;
 } catch (const std::exception& error) {
   return to_response(internal_error(error.what()));
 }
@@ -258,15 +298,10 @@ bool may_wait_for(api::EventId event, Call& call) {
 
 void with_event(const SharedCall& call, std::function<void()> then) {
   if (call->event) return then();
-  // A refusal names the event, and nothing would show that the one in the cache is archived by now.
-  if (const std::optional<Named> named = call->services.events.recall(call->reference);
-      named && !(named->reused && needs_id(*call))) {
-    call->recalled = named->event;
-    return with_named(call, *named, std::move(then));
-  }
+  if (const auto named = recall_name(*call)) return with_named(call, *named, std::move(then));
   if (!may_wait_for(api::kCatalogue, *call)) return;
   call->services.events.find_id(
-      call->reference, is_urgent(*call),
+      call->reference, is_urgent(call->route),
       [call, then = std::move(then)](std::optional<Named> named, const client::Reply& why) {
         named ? with_named(call, *named, then) : answer_look_up(call, why);
       });
@@ -288,6 +323,18 @@ void answer(const SharedCall& call, client::Reply&& reply) {
           call->is_write() ? call->operation.after_write(std::move(reply)) : std::move(reply));
 }
 
+client::Callback answering(const SharedCall& call) {
+  return [call](client::Reply&& reply) { answer(call, std::move(reply)); };
+}
+
+void read_body(const Call& call, const std::function<void(json::Fields&)>& read) {
+  call.query_fields().finish();
+  const json::Document parsed(call.exchange->request().body);
+  json::Fields body(parsed);
+  read(body);
+  body.finish();
+}
+
 void answer_look_up(const SharedCall& call, client::Reply reply) {
   deliver(call,
           call->is_write() ? call->operation.after_look_up(std::move(reply)) : std::move(reply));
@@ -300,20 +347,23 @@ void refuse_name(const SharedCall& call, api::EventId event) {
 }
 
 void serve_command(const SharedCall& call) {
-  with_event(call, [call] {
-    if (call->route.body == Body::kNarrows && call->exchange->request().body.empty())
-      return refuse_empty_body(*call);
-    const bool heavy = call->exchange->request().body.size() > kMaxSaleBodyBytes;
-    attempt_in(
-        lane_for_body(*call, heavy), call, [call = call.get()] { return build_request(*call); },
-        [call](client::Request request) {
-          const Services& services = call->services;
-          Backend& backend =
-              call->route.role == Role::kOperator ? *services.operators : services.sale;
-          backend.submit(std::move(request),
-                         [call](client::Reply&& reply) { answer(call, std::move(reply)); });
-        });
-  });
+  if (!has_event(*call)) return with_event(call, [call] { serve_command(call); });
+  if (call->route.body == Body::kNarrows && call->exchange->request().body.empty())
+    return refuse_empty_body(*call);
+  if (!may_wait_for(call->event->id, *call)) return;
+  const bool heavy = call->exchange->request().body.size() > kMaxSaleBodyBytes;
+  attempt_in(
+      lane_for_body(*call, heavy), call, [call = call.get()] { return build_request(*call); },
+      [call](client::Request&& request) {
+        // Only a name can make it start again. The next call finds this memory in the cache.
+        if (json::parse_event(call->reference)) std::string().swap(call->exchange->request().body);
+        const Services& services = call->services;
+        Backend& backend =
+            call->route.role == Role::kOperator ? *services.operators : services.sale;
+        backend.submit(std::move(request),
+                       [call](client::Reply&& reply) { answer(call, std::move(reply)); },
+                       {call.get(), call->exchange.get()});
+      });
 }
 
 void serve_manifest(const SharedCall& call) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tessera/frontends/gateway/events.h"
+#include "tessera/frontends/gateway/neighbours.h"
 #include "tessera/frontends/gateway/problems.h"
 #include "tessera/frontends/gateway/rooms.h"
 #include "tessera/frontends/gateway/tokens.h"
@@ -19,18 +20,21 @@ struct Call;
 class ClusterView;
 class Feeds;
 class Metrics;
+class PublicMaps;
 class SeatMaps;
 using SharedCall = std::shared_ptr<Call>;
 
 // What the calls of one I/O thread share.
 struct Services {
   http::Loop& loop;
+  http::Handler& handler;
   Backend& sale;
   Backend* operators;  // Null, like `cluster`, in a gateway without operator tokens.
   ClusterView* cluster;
   EventFinder& events;
   Feeds& feeds;
   SeatMaps& seat_maps;
+  PublicMaps& public_maps;
   Rooms& rooms;
   const Homes& homes;
   const Silences& silences;
@@ -44,6 +48,7 @@ struct Input {
   std::string_view item;
   api::EventId event = 0;
   const api::SeatIndex& index;
+  json::Neighbours& neighbours;
 };
 
 // What a write's body does.
@@ -53,6 +58,9 @@ enum class Body : uint8_t {
   kNarrows,  // Without it the write would take everything, so an empty one may be a costly slip.
 };
 
+// What an operation takes and gives. Only kJson can be an item of a batch.
+enum class Form : uint8_t { kJson, kText, kStream, kBatch };
+
 struct Route {
   std::string_view method;
   std::string_view path;  // As in the OpenAPI file.
@@ -61,6 +69,7 @@ struct Route {
   api::Command (*build)(Input) = nullptr;  // For serve_command. It throws json::Error.
   unsigned success = 200;
   Body body = Body::kDecides;
+  Form form = Form::kJson;
 };
 
 struct Call {
@@ -80,6 +89,8 @@ struct Call {
   std::optional<GroupId> group;
   http::Claim query_claim{nullptr};
   std::optional<SilentRoom::Place> among_silent;
+  // It only remembers what has been looked up.
+  mutable Neighbours neighbours{services.events};
 
   [[nodiscard]] bool is_write() const { return route.method != "GET"; }
   // Adds the cluster's ID, and the hint for load balancers.
@@ -90,6 +101,9 @@ struct Call {
     return json::Fields(query, json::Fields::Source::kQuery);
   }
 };
+
+// For a write without a query. It throws json::Error, also for a field that `read` leaves.
+void read_body(const Call& call, const std::function<void(json::Fields&)>& read);
 
 // Each step below either goes on to `then`, or answers the call with a problem.
 
@@ -109,6 +123,7 @@ bool may_wait_for(api::EventId event, Call& call);
 http::Response render(const Call& call, const client::Reply& reply);
 // Answers with that.
 void answer(const SharedCall& call, client::Reply&& reply);
+client::Callback answering(const SharedCall& call);
 // For a failed read that was to prepare the call, or to show its result.
 void answer_look_up(const SharedCall& call, client::Reply reply);
 // The call's name is ambiguous, and `event` has it now.

@@ -17,17 +17,16 @@ namespace {
 constexpr std::string_view kPricePrefix = "price.";
 
 struct Draft {
-  client::NewEvent event;   // Without its manifest.
-  json::Proposal proposal;  // For a new event, only whether it is a dry run.
+  client::NewEvent event;             // Without its manifest.
+  std::optional<std::string> series;  // Its name or ID.
+  json::Proposal proposal;            // For a new event, only whether it is a dry run.
   bool is_spreadsheet = false;
   manifest::Import import;
 };
 
-client::Callback answering(const SharedCall& call) {
-  return [call](client::Reply&& reply) { answer(call, std::move(reply)); };
-}
-
-void read_placement(json::Fields& fields, client::NewEvent& event) {
+void read_placement(json::Fields& fields, Draft& draft) {
+  client::NewEvent& event = draft.event;
+  if (fields.has("series") && !event.is_series) draft.series = fields.text("series");
   event.name = json::read_event_name(fields);
   event.expected_demand = fields.number_or<uint64_t>("expected_demand", 0);
   if (fields.has("group")) event.group = fields.number<GroupId>("group");
@@ -43,9 +42,9 @@ Draft read_json(const Call& call) {
   draft.proposal = proposal_of(call, query);
   query.finish();
 
-  const json::Value parsed = json::parse(call.exchange->request().body);
+  const json::Document parsed(call.exchange->request().body);
   json::Fields body(parsed);
-  if (!call.event) read_placement(body, draft.event);
+  if (!call.event) read_placement(body, draft);
   if (!body.has("manifest")) throw json::Error("manifest is required");
   api::Manifest listed;
   std::set<std::string> more_pools;
@@ -57,6 +56,21 @@ Draft read_json(const Call& call) {
   return draft;
 }
 
+Draft read_series(const Call& call) {
+  Draft draft{.event = {.is_series = true}};
+  call.query_fields().finish();
+  const json::Document parsed(call.exchange->request().body);
+  json::Fields body(parsed);
+  read_placement(body, draft);
+  api::Manifest& manifest = draft.import.manifest;
+  manifest.decimals = body.number_or("decimals", manifest.decimals);
+  body.object("terms", [&](json::Fields& terms) { manifest.terms = json::read_terms(terms); });
+  body.finish();
+  const std::vector<std::string> problems = api::validate_series(manifest);
+  if (!problems.empty()) throw json::Error(problems.front());
+  return draft;
+}
+
 Draft read_csv(const Call& call) {
   Draft draft{.is_spreadsheet = true};
   json::Fields query = call.query_fields();
@@ -65,7 +79,7 @@ Draft read_csv(const Call& call) {
   if (call.event) {
     options = manifest::options_for_adding_to(call.event->index.manifest());
   } else {
-    read_placement(query, draft.event);
+    read_placement(query, draft);
     options.terms = json::read_terms(query);
     if (query.has("decimals")) options.decimals = query.number<unsigned>("decimals");
   }
@@ -113,13 +127,17 @@ bool may_be_imported(const Call& call, const Draft& draft) {
   return call.key && draft.is_spreadsheet && !draft.proposal.dry_run;
 }
 
+struct Creation {
+  client::PackedEvent event;
+  std::optional<std::string> series;  // As in Draft.
+};
 // An earlier try may have imported it, through a release that did not refuse it.
 struct BadFile {
   Draft draft;
   std::optional<client::PackedEvent> as_before;
 };
 // An event to create, or the final answer, or neither yet.
-using Prepared = std::variant<client::PackedEvent, http::Response, BadFile>;
+using Prepared = std::variant<Creation, http::Response, BadFile>;
 
 Prepared prepare(const Call& call, Draft draft) {
   manifest::Import& import = draft.import;
@@ -138,7 +156,7 @@ Prepared prepare(const Call& call, Draft draft) {
   event.older_readings = std::move(import.older_readings);
   event.origin = import.origin;
   client::PackedEvent packed = client::pack_event(std::move(event));
-  if (import.problems.empty()) return packed;
+  if (import.problems.empty()) return Creation{std::move(packed), std::move(draft.series)};
   return BadFile{std::move(draft), std::move(packed)};
 }
 
@@ -147,13 +165,25 @@ void take_for_retry(Call& call) {
   call.operation = client::Operation(client::Operation::Tries::kKeyed);
 }
 
-void create(const SharedCall& call, client::PackedEvent event) {
-  take_for_retry(*call);
-  if (!may_wait_for(api::kCatalogue, *call)) return;
+void send_creation(const SharedCall& call, client::PackedEvent event) {
   call->services.operators->create_event(std::move(event), [call](client::Reply&& reply) {
     if (reply.outcome == client::Outcome::kDone) call->group = reply.group;
     answer(call, std::move(reply));
   });
+}
+
+void create(const SharedCall& call, Creation creation) {
+  take_for_retry(*call);
+  if (!may_wait_for(api::kCatalogue, *call)) return;
+  if (!creation.series) return send_creation(call, std::move(creation.event));
+  call->services.events.find_id(*creation.series, false,
+                                [call, event = std::move(creation.event)](
+                                    std::optional<Named> named, const client::Reply& why) mutable {
+                                  if (!named) return answer_look_up(call, why);
+                                  if (named->reused) return refuse_name(call, named->event);
+                                  event.reserve.series = named->event;
+                                  send_creation(call, std::move(event));
+                                });
 }
 
 void repeat_or_refuse(const SharedCall& call, const std::shared_ptr<BadFile>& bad) {
@@ -161,7 +191,7 @@ void repeat_or_refuse(const SharedCall& call, const std::shared_ptr<BadFile>& ba
       {.command = api::FindEvent{bad->draft.event.name}}, [call, bad](client::Reply&& found) {
         const auto* entry = found.get<api::EventEntry>();
         if (entry != nullptr && bad->as_before && client::is_repeat_of(*bad->as_before, *entry))
-          return create(call, std::move(*bad->as_before));
+          return create(call, {std::move(*bad->as_before), bad->draft.series});
         if (!found.result) take_for_retry(*call);
         call->exchange->respond(refuse(*call, bad->draft, entry != nullptr || !found.result));
       });
@@ -172,8 +202,8 @@ void serve_draft(const SharedCall& call, Draft (*read)(const Call&)) {
   attempt(
       call, true, [call, prepared, read] { *prepared = prepare(*call, read(*call)); },
       [call, prepared] {
-        if (auto* event = std::get_if<client::PackedEvent>(prepared.get()))
-          return create(call, std::move(*event));
+        if (auto* creation = std::get_if<Creation>(prepared.get()))
+          return create(call, std::move(*creation));
         if (auto* bad = std::get_if<BadFile>(prepared.get()))
           return repeat_or_refuse(call, {prepared, bad});
         call->exchange->respond(std::get<http::Response>(std::move(*prepared)));
@@ -277,7 +307,7 @@ void serve_amendment(const SharedCall& call,
   auto amendment = std::make_shared<client::Amendment>();
   const auto read = [call, amendment, read_body] {
     call->query_fields().finish();
-    const json::Value parsed = json::parse(call->exchange->request().body);
+    const json::Document parsed(call->exchange->request().body);
     json::Fields body(parsed);
     *amendment = read_body(body, call->event->index);
     amendment->event = call->event->id;
@@ -305,6 +335,7 @@ void serve_amend(const SharedCall& call) { serve_amendment(call, read_terms); }
 void serve_rename(const SharedCall& call) { serve_amendment(call, read_name); }
 
 void serve_create(const SharedCall& call) { serve_draft(call, read_json); }
+void serve_create_series(const SharedCall& call) { serve_draft(call, read_series); }
 void serve_import(const SharedCall& call) { serve_draft(call, read_csv); }
 
 void serve_list(const SharedCall& call) {
@@ -328,11 +359,7 @@ void serve_list(const SharedCall& call) {
 void serve_archive(const SharedCall& call) {
   auto archive = std::make_shared<api::Archive>();
   const auto read = [call, archive] {
-    call->query_fields().finish();
-    const json::Value parsed = json::parse(call->exchange->request().body);
-    json::Fields body(parsed);
-    *archive = json::read_archive(body);
-    body.finish();
+    read_body(*call, [&](json::Fields& body) { *archive = json::read_archive(body); });
   };
   attempt(call, true, read, [call, archive] {
     take_for_retry(*call);

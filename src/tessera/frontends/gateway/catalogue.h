@@ -7,7 +7,8 @@ namespace tessera::gateway {
 
 void serve_create(const SharedCall& call);  // From a manifest in JSON.
 void serve_import(const SharedCall& call);  // From a spreadsheet in CSV.
-// The same two, for an event that exists.
+void serve_create_series(const SharedCall& call);
+// The first two, for an event that exists.
 void serve_add_seats(const SharedCall& call);
 void serve_import_seats(const SharedCall& call);
 void serve_amend(const SharedCall& call);

@@ -40,6 +40,13 @@ size_t text_bytes_of(const api::Manifest& manifest) {
   return bytes;
 }
 
+// Null if it cannot be read, or memory is short.
+SharedEvent unpack_event(api::EventId id, const api::PackedManifest& packed) try {
+  return std::make_shared<const Event>(id, index_of(packed));
+} catch (const std::exception&) {
+  return nullptr;
+}
+
 }  // namespace
 
 Event::Event(api::EventId id, api::SeatIndex labels)
@@ -49,11 +56,9 @@ http::SharedText Event::manifest_text(http::Room& room) const {
   const std::lock_guard lock(text_mutex_);
   if (http::SharedText lent = lent_text_.lock()) return lent;
   if (!text_) {
-    json::Object manifest = json::make_object();
+    json::Writer manifest;
     json::write_manifest(manifest, index.manifest());
-    std::string text = json::to_text(manifest) + "}\n";
-    text.shrink_to_fit();
-    text_ = http::share(std::move(text));
+    text_ = http::share(std::string(manifest.finish("}\n")));
   }
   const auto loan = std::make_shared<std::pair<http::SharedText, http::Claim>>(text_, &room);
   if (!loan->second.grow_to(text_->size())) return nullptr;
@@ -135,6 +140,26 @@ void EventFinder::find(api::EventId id, api::Revision least, Found found) {
   if (first) load(id);
 }
 
+void EventFinder::find_labels(api::EventId id, api::Revision least, Found found) {
+  find(id, least,
+       [this, id, found = std::move(found)](SharedEvent event, const client::Reply& why) {
+         const bool archived = api::is_date(id) && why.is(api::Status::kEventArchived);
+         archived ? load_archived(id, found) : found(std::move(event), why);
+       });
+}
+
+void EventFinder::load_archived(api::EventId id, Found found) {
+  const client::Request request{.event = id, .command = api::ReadManifest{.even_archived = true}};
+  backend_.submit(request, [this, id, found = std::move(found)](client::Reply&& reply) {
+    const auto* packed = reply.get<api::PackedManifest>();
+    if (packed == nullptr) return found(nullptr, reply.is(api::Status::kOk) ? unreadable() : reply);
+    auto event = std::make_shared<SharedEvent>();
+    loop_.offload([id, event, packed = *packed] { *event = unpack_event(id, packed); },
+                  [event, found] { found(*event, *event ? client::Reply{} : unreadable()); },
+                  http::Lane::kWide);
+  });
+}
+
 void EventFinder::load(api::EventId id) {
   const SharedEvent known = cache_.find(id);
   const api::ReadManifest read{known ? std::optional(known->index.revision()) : std::nullopt};
@@ -156,13 +181,10 @@ void EventFinder::load(api::EventId id) {
           // Not a later revision, which the read's stamp would belie.
           if (*event && (*event)->index.revision() == api::revision_after(packed.past_prices))
             return;
-          try {
-            *event = std::make_shared<const Event>(id, index_of(packed));
-            const SharedEvent kept = cache_.insert(*event);
-            if (kept->index.revision() == (*event)->index.revision()) *event = kept;
-          } catch (const std::exception&) {
-            *event = nullptr;
-          }
+          *event = unpack_event(id, packed);
+          if (!*event) return;
+          const SharedEvent kept = cache_.insert(*event);
+          if (kept->index.revision() == (*event)->index.revision()) *event = kept;
         },
         [this, id, event, read] { finish(id, *event, *event ? read : unreadable()); },
         http::Lane::kUrgent);

@@ -91,10 +91,13 @@ class EventFinder {
 
   // A reference is a name or an ID. This one asks nobody.
   std::optional<Named> recall(const std::string& reference);
+  // Null unless it is there. Any thread may call this one, and the last.
   SharedEvent cached(api::EventId id) { return cache_.find(id); }
   // These two may call back at once. The first asks the catalogue about any name.
   void find_id(const std::string& reference, bool urgent, FoundId found);
   void find(api::EventId id, api::Revision least, Found found);
+  // The same, or else an archived date's last labels, which never enter the cache.
+  void find_labels(api::EventId id, api::Revision least, Found found);
 
  private:
   struct Waiter {
@@ -107,6 +110,7 @@ class EventFinder {
   };
 
   void load(api::EventId id);
+  void load_archived(api::EventId id, Found found);
   void finish(api::EventId id, const SharedEvent& event, const client::Reply& reply);
 
   EventCache& cache_;

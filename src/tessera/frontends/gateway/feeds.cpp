@@ -48,7 +48,9 @@ void start_now(const SharedCall& call) {
 }
 
 std::string problem_text(const Problem& problem) {
-  return fmt::format("event: problem\ndata: {}\n\n", json::to_text(to_json(problem)));
+  json::Writer data;
+  write_problem(data, problem);
+  return fmt::format("event: problem\ndata: {}\n\n", data.finish());
 }
 
 }  // namespace
@@ -62,11 +64,13 @@ void serve_stream(const SharedCall& call) {
   });
 }
 
-Feeds::Feeds(http::Loop& loop, Backend& backend, EventFinder& events, http::Room& room)
+Feeds::Feeds(http::Loop& loop, Backend& backend, EventFinder& events, http::Room& room,
+             const Tokens& tokens)
     : loop_(loop),
       backend_(backend),
       events_(events),
       room_(room),
+      tokens_(tokens),
       alarm_(loop.make_alarm([this] { read_due(); })) {}
 
 void Feeds::open(const SharedCall& call, api::Cursor after) {
@@ -76,10 +80,9 @@ void Feeds::open(const SharedCall& call, api::Cursor after) {
                                   {"X-Content-Type-Options", "nosniff"},
                                   {"X-Accel-Buffering", "no"}}};
   call->add_origin(head);
-  call->exchange->open_stream(std::move(head),
-                              [this, exchange = call->exchange, event = call->event->id, after] {
-                                wait({exchange, os::now()}, event, after, true);
-                              });
+  call->exchange->open_stream(
+      head, [this, exchange = call->exchange, route = &call->route, event = call->event->id,
+             after] { wait({exchange, route, os::now()}, event, after, true); });
 }
 
 Feeds::Audience& Feeds::wait(Viewer viewer, api::EventId event, api::Cursor cursor, bool at_once) {
@@ -131,9 +134,9 @@ Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& rep
   if (const auto* page = reply.get<api::ChangePage>()) {
     delivery.next = page->next - page->changes.size();
     for (const api::Change& change : page->changes) {
-      json::Object data = json::make_object();
+      json::Writer data;
       json::write_change(data, change, ++delivery.next, audience.event->index);
-      delivery.text += fmt::format("id: {}\ndata: {}\n\n", delivery.next, json::to_text(data));
+      delivery.text += fmt::format("id: {}\ndata: {}\n\n", delivery.next, data.finish());
       if (delivery.text.size() >= audience.page_bytes) break;
     }
     const size_t written = page->changes.size() - (page->next - delivery.next);
@@ -175,20 +178,33 @@ void Feeds::on_reply(const std::shared_ptr<Audience>& audience, client::Reply re
       [this, audience, delivery] { deliver(*audience, std::move(*delivery)); });
 }
 
+bool Feeds::turns_out(const Viewer& viewer) const {
+  if (!viewer.exchange->is_open()) return true;
+  const Bearer bearer = tokens_.bearer_of(viewer.exchange->request().authorization);
+  if (bearer.may_call(*viewer.route)) return false;
+  const Problem forbidden = problem_of(api::Status::kForbidden, "");
+  viewer.exchange->write_stream(
+      http::share(problem_text(bearer.role == Role::kAnyone ? unauthorized(forbidden) : forbidden),
+                  http::Claim()),
+      [exchange = viewer.exchange] { exchange->end_stream(); });
+  return true;
+}
+
 void Feeds::deliver(Audience& audience, Delivery delivery) {
   const Instant now = os::now();
   const bool quiet = delivery.text.empty();
   const http::SharedText text =
       share(quiet ? ":\n\n" : std::move(delivery.text), std::move(audience.claim));
   for (const Viewer& viewer : audience.viewers) {
+    if (turns_out(viewer)) continue;
     if (quiet && now < viewer.last_write + kHeartbeatInterval) {
       wait(viewer, audience.id, delivery.next, false);
       continue;
     }
     viewer.exchange->write_stream(
         text,
-        [this, viewer = Viewer{viewer.exchange, now, delivery.change_bytes}, event = audience.id,
-         next = delivery.next, more = delivery.more, last = delivery.last] {
+        [this, viewer = Viewer{viewer.exchange, viewer.route, now, delivery.change_bytes},
+         event = audience.id, next = delivery.next, more = delivery.more, last = delivery.last] {
           if (last) return viewer.exchange->end_stream();
           wait(viewer, event, next, more);
         });

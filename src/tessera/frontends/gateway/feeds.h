@@ -18,13 +18,15 @@ class Feeds {
   // Keeps proxies from closing a quiet stream, and finds out that a viewer has gone.
   static constexpr Duration kHeartbeatInterval = 5s;
 
-  Feeds(http::Loop& loop, Backend& backend, EventFinder& events, http::Room& room);
+  Feeds(http::Loop& loop, Backend& backend, EventFinder& events, http::Room& room,
+        const Tokens& tokens);
 
   void open(const SharedCall& call, api::Cursor after);
 
  private:
   struct Viewer {
     std::shared_ptr<http::Exchange> exchange;
+    const Route* route;
     Instant last_write;
     size_t change_bytes = 1;  // The mean in its last page, if it has had one.
   };
@@ -51,6 +53,8 @@ class Feeds {
   static Delivery render(const Audience& audience, const client::Reply& reply);
   Audience& wait(Viewer viewer, api::EventId event, api::Cursor cursor, bool at_once);
   void read_due();
+  // Ends its stream if its token no longer allows it.
+  [[nodiscard]] bool turns_out(const Viewer& viewer) const;
   void on_reply(const std::shared_ptr<Audience>& audience, client::Reply reply);
   void deliver(Audience& audience, Delivery delivery);
 
@@ -58,6 +62,7 @@ class Feeds {
   Backend& backend_;
   EventFinder& events_;
   http::Room& room_;
+  const Tokens& tokens_;
   std::unique_ptr<http::Alarm> alarm_;
   std::map<std::pair<api::EventId, api::Cursor>, Audience> waiting_;  // Bounded by connections.
 };

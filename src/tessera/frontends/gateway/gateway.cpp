@@ -1,18 +1,25 @@
 #include "tessera/frontends/gateway/gateway.h"
 
 #include <absl/strings/str_replace.h>
-#include <fmt/core.h>
+#include <fmt/compile.h>
+#include <spdlog/spdlog.h>
+
+#include <charconv>
 
 #include "tessera/frontends/gateway/assets.h"
+#include "tessera/frontends/gateway/batch.h"
 #include "tessera/frontends/gateway/catalogue.h"
 #include "tessera/frontends/gateway/cluster_view.h"
 #include "tessera/frontends/gateway/feeds.h"
 #include "tessera/frontends/gateway/metrics.h"
+#include "tessera/frontends/gateway/overload.h"
+#include "tessera/frontends/gateway/public_maps.h"
 #include "tessera/frontends/gateway/routes.h"
 #include "tessera/frontends/gateway/seat_maps.h"
 #include "tessera/frontends/gateway/target.h"
 #include "tessera/host/config/text_file.h"
 #include "tessera/host/os/memory.h"
+#include "tessera/replication/wire/strand.h"
 
 namespace tessera::gateway {
 namespace {
@@ -29,7 +36,7 @@ Senders make_senders(client::Options options, KeyKind role, size_t count) {
 
 struct Shared {
   explicit Shared(Options given) : options(std::move(given)) {
-    if (options.tokens.operators.empty()) return;
+    if (options.access.tokens.operators.empty()) return;
     operators = make_senders(options.client, KeyKind::kOperator, 1);
     cluster = std::make_unique<ClusterView>(options.client);
   }
@@ -38,6 +45,7 @@ struct Shared {
   const std::string cluster_id =
       config::to_hex(std::bit_cast<std::array<uint8_t, sizeof(Uid)>>(options.client.cluster.id));
   Rooms rooms;
+  PublicMaps public_maps{options.access.public_events};
   EventCache events{bytes_to_cache()};
   Senders sale = make_senders(options.client, KeyKind::kSale, options.server.threads);
   // A body's answers travel together, and a hold would wait for every datagram of a map.
@@ -49,22 +57,46 @@ struct Shared {
   size_t handlers = 0;
 };
 
+// "tessera:CLIENT:COUNTER". Each ID has one spelling, so that keys which differ stay apart.
+std::optional<RequestId> read_counted_key(std::string_view key) {
+  constexpr std::string_view kPrefix = "tessera:";
+  constexpr size_t kDigits = 2 * sizeof(uint64_t);
+  constexpr uint64_t kCounterEnd = uint64_t{1} << 53;
+  if (!key.starts_with(kPrefix) || key.size() < kPrefix.size() + 2 * kDigits + 2)
+    return std::nullopt;
+  RequestId id;
+  const char* client = &key[kPrefix.size()];
+  std::from_chars(client, client + kDigits, id.client.high, 16);
+  std::from_chars(client + kDigits, client + 2 * kDigits, id.client.low, 16);
+  std::from_chars(client + 2 * kDigits + 1, key.data() + key.size(), id.counter);
+  std::array<char, 64> text;
+  const char* end = fmt::format_to(text.data(), FMT_COMPILE("tessera:{:016x}{:016x}:{}"),
+                                   id.client.high, id.client.low, id.counter);
+  const bool counted = key == std::string_view(text.data(), end) && id.client != Uid{} &&
+                       id.counter > 0 && id.counter < kCounterEnd;
+  // Format 4 would take such a client's earlier results for a strand's, and run a retry again.
+  const bool names_a_strand = wire::is_on_strand(id) && id.client == wire::strand_of(id);
+  return counted && !names_a_strand ? std::optional(id) : std::nullopt;
+}
+
 // The IETF draft puts the key in quotes, with escapes, and most callers don't. Both mean the same
 // key.
-RequestId read_key(std::string key) {
+RequestId read_key(std::string_view key) {
+  std::string unquoted;
   if (key.size() >= 2 && key.starts_with('"') && key.ends_with('"')) {
-    key =
-        absl::StrReplaceAll(key.substr(1, key.size() - 2), {{R"(\\)", R"(\)"}, {R"(\")", R"(")"}});
+    key = unquoted =
+        absl::StrReplaceAll({&key[1], key.size() - 2}, {{R"(\\)", R"(\)"}, {R"(\")", R"(")"}});
   }
   if (key.empty() || key.size() > kMaxKeyBytes) {
     throw json::Error(fmt::format("Idempotency-Key must have 1 to {} bytes", kMaxKeyBytes));
   }
-  return client::id_from_key(key);
+  const std::optional<RequestId> counted = read_counted_key(key);
+  return counted ? *counted : client::id_from_key(key);
 }
 
 client::Operation operation_of(const http::Request& head) {
   using enum client::Operation::Tries;
-  return client::Operation(head.method != "GET" && head.idempotency_key ? kKeyed : kFirst);
+  return client::Operation(head.may_be_retry() ? kKeyed : kFirst);
 }
 
 // A creation or an archiving is repeated without a key, so any call may be a retry.
@@ -79,7 +111,7 @@ Problem refuse_token(const Route& route, const http::Request& head) {
 // What needs no token.
 std::optional<http::Response> find_public(const Target& target) {
   if (target.segments.size() > 1) return std::nullopt;
-  const std::string name = target.segments.empty() ? "" : target.segments.front();
+  const std::string name(target.segments.empty() ? "" : target.segments.front());
   if (name == "healthz") return json_response(200, {{"status", "ok"}});
   return find_asset(name);
 }
@@ -93,24 +125,50 @@ http::Response refuse_path(std::string allowed) {
   return response;
 }
 
-http::Admission terms_for(const Match& found, const http::Request& head, Rooms& rooms) {
-  const Route& route = *found.route;
-  if (route.serve == serve_stream) {
-    // An EventSource gives up for good at any status but 200, and comes back after an end.
-    static const http::Response come_back{.content_type = "text/event-stream",
-                                          .body = "retry: 1000\n",
-                                          .headers = {{"Cache-Control", "no-store"}}};
-    return {0,
-            http::Rank::kViewer,
-            &rooms.reads,
-            found.operation,
-            false,
-            head.last_event_id ? &come_back : nullptr};
+http::Response refuse_bearer(const Bearer& bearer, const Route& route, const http::Request& head) {
+  Problem forbidden = refuse_token(route, head);
+  if (bearer.role >= route.role) {
+    forbidden.detail = fmt::format("this token lacks the scope {}",
+                                   config::kScopeNames[static_cast<size_t>(scope_of(route))]);
   }
-  if (route.method == "GET") return {0, http::Rank::kReader, &rooms.reads, found.operation};
-  const bool sells = route.role != Role::kOperator;
-  return {sells ? kMaxSaleBodyBytes : kMaxOperatorBodyBytes, http::Rank::kWriter,
-          sells ? &rooms.sales : &rooms.uploads, found.operation, route.body != Body::kNothing};
+  return to_response(bearer.role == Role::kAnyone ? unauthorized(forbidden) : forbidden);
+}
+
+// Before it is sent on, so that one whose answer never comes is there too.
+void log_write(const config::Token& token, const http::Request& request) {
+  spdlog::info(
+      "{} calls {} {:?}{}", token.name, request.method, request.target,
+      request.idempotency_key ? fmt::format(" with key {:?}", *request.idempotency_key) : "");
+}
+
+http::Admission terms_of(const Match& found, const http::Request& head, Rooms& rooms) {
+  // An EventSource gives up for good at any status but 200, and comes back after an end.
+  static const http::Response come_back{.content_type = "text/event-stream",
+                                        .body = "retry: 1000\n",
+                                        .headers = {{"Cache-Control", "no-store"}}};
+  const Route& route = *found.route;
+  http::Admission terms{.operation = found.operation};
+  terms.calls = &rooms.calls;
+  terms.if_overdue = refusal_if_overdue(route, head);
+  if (route.role == Role::kAnyone) {
+    terms.room = &rooms.crowd;
+    return terms;
+  }
+  if (route.method == "GET") {
+    terms.rank = route.form == Form::kStream ? http::Rank::kViewer : http::Rank::kReader;
+    terms.room = &rooms.reads;
+    if (route.form == Form::kStream && head.last_event_id) terms.try_later = &come_back;
+    return terms;
+  }
+  const bool uploads = route.role == Role::kOperator;
+  terms.rank = http::Rank::kWriter;
+  terms.is_batch = route.form == Form::kBatch;
+  terms.room = uploads ? &rooms.uploads : &rooms.sales;
+  terms.needs_length = route.body != Body::kNothing;
+  terms.max_body_bytes = uploads                      ? kMaxOperatorBodyBytes
+                         : route.form == Form::kBatch ? kMaxBatchBytes
+                                                      : kMaxSaleBodyBytes;
+  return terms;
 }
 
 // A call keeps its query while it waits. Only an import has many parameters, one for each tier.
@@ -135,15 +193,17 @@ class Handler final : public http::Handler {
         sale_(station_, shared_->sale),
         operators_(station_, shared_->operators),
         events_(shared_->events, sale_, loop),
-        feeds_(loop, sale_, events_, shared_->rooms.feeds),
+        feeds_(loop, sale_, events_, shared_->rooms.feeds, tokens_),
         seat_maps_(station_, shared_->seat_maps),
         services_{loop,
+                  *this,
                   sale_,
                   shared_->cluster ? &operators_ : nullptr,
                   shared_->cluster.get(),
                   events_,
                   feeds_,
                   seat_maps_,
+                  shared_->public_maps,
                   shared_->rooms,
                   station_.homes,
                   station_.silences,
@@ -154,19 +214,18 @@ class Handler final : public http::Handler {
   std::variant<http::Admission, http::Response> admit(const http::Request& head) override {
     if (head.method == "OPTIONS" && head.target == "*") return refuse_path("GET, POST");
     try {
-      const Target target = parse_target(head.target);
-      const Match found = match(head.method, target.segments);
+      admitted_ = nullptr;
+      const Target& target = target_ = parse_target(head.target);
+      const Match& found = found_ = match(head.method, target.segments);
+      admitted_ = &head;
       if (found.route == nullptr) {
         if (!find_public(target)) return refuse_path(found.allowed);
         if (head.method != "GET") return refuse_path("GET");
         return http::Admission{};
       }
-      const Role role = shared_->options.tokens.role_of(head.authorization);
-      if (role == Role::kAnyone || role < found.route->role) {
-        const Problem forbidden = refuse_token(*found.route, head);
-        return to_response(role == Role::kAnyone ? unauthorized(forbidden) : forbidden);
-      }
-      return terms_for(found, head, shared_->rooms);
+      bearer_ = tokens_.bearer_of(head.authorization);
+      if (!bearer_.may_call(*found.route)) return refuse_bearer(bearer_, *found.route, head);
+      return terms_of(found, head, shared_->rooms);
     } catch (const json::Error& error) {
       return to_response(problem_of(error.status(), error.what()));
     }
@@ -174,9 +233,22 @@ class Handler final : public http::Handler {
 
   void handle(std::shared_ptr<http::Exchange> exchange) override {
     const http::Request& request = exchange->request();
-    Target target = parse_target(request.target);
-    Match found = match(request.method, target.segments);
+    if (std::exchange(admitted_, nullptr) != &request) {
+      target_ = parse_target(request.target);
+      found_ = match(request.method, target_.segments);
+      // The token may have been revoked while the body came.
+      bearer_ = tokens_.bearer_of(request.authorization);
+      if (found_.route != nullptr && !bearer_.may_call(*found_.route))
+        return exchange->respond(refuse_bearer(bearer_, *found_.route, request));
+    }
+    Target& target = target_;
+    Match& found = found_;
     if (found.route == nullptr) return exchange->respond(*find_public(target));
+    if (const http::Response* refusal = refusal_if_overdue(*found.route, request))
+      return exchange->respond(*refusal);
+    if (bearer_.role == Role::kOperator && found.route->method != "GET" &&
+        scope_of(*found.route) != config::Scope::kSell)
+      log_write(*bearer_.token, request);
 
     auto call = std::make_shared<Call>(Call{services_, *found.route, std::move(exchange),
                                             std::move(found.reference), std::move(found.item),
@@ -187,7 +259,7 @@ class Handler final : public http::Handler {
         [&] {
           has_room = make_room_for_query(*call);
           if (call->is_write() && request.idempotency_key) {
-            call->key = read_key(std::string(*request.idempotency_key));
+            call->key = read_key(*request.idempotency_key);
           }
         },
         [&] {
@@ -202,8 +274,19 @@ class Handler final : public http::Handler {
     shared_->metrics.count(station_.thread, operation, answer, wait);
   }
 
+  void give(const Tokens& tokens) {
+    tokens_ = tokens;
+    admitted_ = nullptr;
+  }
+
+  void give(const Access& access) {
+    give(access.tokens);
+    if (station_.thread == 0) shared_->public_maps.publish(access.public_events);
+  }
+
  private:
   std::shared_ptr<Shared> shared_;
+  Tokens tokens_ = shared_->options.access.tokens;
   Station station_;
   Backend sale_;
   Backend operators_;
@@ -211,6 +294,11 @@ class Handler final : public http::Handler {
   Feeds feeds_;
   SeatMaps seat_maps_;
   Services services_;
+  // The request that was admitted last, which is nearly always the one that is handled next.
+  const http::Request* admitted_ = nullptr;
+  Target target_;
+  Match found_;
+  Bearer bearer_;
 };
 
 }  // namespace
@@ -222,6 +310,14 @@ std::unique_ptr<http::Server> start(Options options) {
   });
   shared->rooms.connection_share = Rooms::kSalesBytes / server->max_connections();
   return server;
+}
+
+void set_tokens(http::Server& server, const Tokens& tokens) {
+  server.update([tokens](http::Handler& own) { static_cast<Handler&>(own).give(tokens); });
+}
+
+void reload(http::Server& server, const Access& access) {
+  server.reload([access](http::Handler& own) { static_cast<Handler&>(own).give(access); });
 }
 
 }  // namespace tessera::gateway

@@ -17,6 +17,7 @@ unsigned http_status_of(api::Status status) {
     case kUnknownHold:
     case kUnknownOrder:
     case kUnknownChannel:
+    case kUnknownConsumer:
       return 404;
     case kEventArchived:
     case kExpired:
@@ -29,6 +30,10 @@ unsigned http_status_of(api::Status status) {
     default:
       return 409;
   }
+}
+
+void write_members(json::Writer& out, const json::Object& members) {
+  for (const auto& member : members) out[member.key()] = member.value();
 }
 
 }  // namespace
@@ -52,7 +57,7 @@ Problem problem_of(http::Fault fault) {
     case http::Fault::kTooManyConnections:
       return {429, "too_many_connections", "The gateway has no room for a connection", "", true};
     case http::Fault::kNoRoom:
-      return {429, "overloaded", "The gateway has no room for so large a body or answer", "", true};
+      return {429, "overloaded", "The gateway has no room for the request or its answer", "", true};
     case http::Fault::kMalformed:
       break;
   }
@@ -75,7 +80,7 @@ Problem problem_of(const client::Reply& reply) {
     const auto [code, title] = client::shedding_of(reply);
     return {429, code, title, "", unknown};
   }
-  return {504, "timed_out", "The event's group did not answer in time", "", unknown};
+  return {504, "timed_out", "The event's group did not answer in time", reply.detail, unknown};
 }
 
 Problem unauthorized(const Problem& forbidden) {
@@ -96,20 +101,24 @@ Problem internal_error(std::string detail) {
   return {500, "internal_error", "The gateway failed", std::move(detail), true};
 }
 
-json::Object to_json(const Problem& problem, const json::Object& extra) {
-  json::Object out = json::make_object();
+void write_problem(json::Writer& out, const Problem& problem) {
   out["type"] = "urn:tessera:" + std::string(problem.code);
   out["title"] = problem.title;
   out["status"] = problem.status;
-  if (!problem.detail.empty()) out["detail"] = json::utf8_only(problem.detail);
+  if (!problem.detail.empty()) out["detail"] = problem.detail;
   out["code"] = problem.code;
   out["outcome"] = problem.unknown ? "unknown" : "not_done";
-  for (const auto& member : extra) out[member.key()] = member.value();
-  return out;
 }
 
 http::Response to_response(const Problem& problem, const json::Object& extra) {
-  http::Response response = json_response(problem.status, to_json(problem, extra));
+  json::Writer body;
+  write_problem(body, problem);
+  write_members(body, extra);
+  return problem_response(problem, body);
+}
+
+http::Response problem_response(const Problem& problem, json::Writer& body) {
+  http::Response response = json_response(problem.status, body);
   response.content_type = "application/problem+json";
   response.outcome = problem.code;
   if (problem.status == 401) response.headers.push_back({"WWW-Authenticate", "Bearer"});
@@ -120,10 +129,16 @@ http::Response to_response(const Problem& problem, const json::Object& extra) {
 }
 
 http::Response json_response(unsigned status, const json::Object& body) {
-  return {status,
-          "application/json",
-          json::to_text(body) + '\n',
-          {{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}}};
+  json::Writer text;
+  write_members(text, body);
+  return json_response(status, text);
+}
+
+http::Response json_response(unsigned status, json::Writer& body) {
+  http::Response response{status, "application/json", std::string(body.finish("\n"))};
+  response.headers.push_back({"Cache-Control", "no-store"});
+  response.headers.push_back({"X-Content-Type-Options", "nosniff"});
+  return response;
 }
 
 }  // namespace tessera::gateway

@@ -29,9 +29,12 @@ Problem wrong_method();
 Problem invalid_manifest(std::string detail);
 Problem internal_error(std::string detail);
 
-// `extra` holds more members, such as the seats of a conflict.
-json::Object to_json(const Problem& problem, const json::Object& extra = {});
+void write_problem(json::Writer& out, const Problem& problem);
+// `extra` holds more members, such as a file's errors.
 http::Response to_response(const Problem& problem, const json::Object& extra = {});
+// For a body that has begun with write_problem.
+http::Response problem_response(const Problem& problem, json::Writer& body);
 http::Response json_response(unsigned status, const json::Object& body);
+http::Response json_response(unsigned status, json::Writer& body);
 
 }  // namespace tessera::gateway

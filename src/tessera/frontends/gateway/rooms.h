@@ -4,6 +4,7 @@
 #include "tessera/base/bytes.h"
 #include "tessera/frontends/gateway/silent_room.h"
 #include "tessera/host/http/room.h"
+#include "tessera/host/os/memory.h"
 
 namespace tessera::gateway {
 
@@ -20,6 +21,10 @@ struct Rooms {
   http::Room backlog{32 * kMiB};
   // Pages of changes for streams. Without room, a stream goes on in small pages.
   http::Room feeds{32 * kMiB};
+  // Requests for public maps, and their answers.
+  http::Room crowd{64 * kMiB};
+  // Items of batches and streams of HTTP/2: 32,000 at once, unless memory is short.
+  http::Room calls{std::min(256 * kMiB, os::usable_memory_bytes() / 16)};
 
   // Calls that wait for silent groups. Each counts its body, or its connection's share of `sales`
   // if that is more.

@@ -1,9 +1,12 @@
 #include "tessera/frontends/gateway/routes.h"
 
+#include "tessera/frontends/gateway/batch.h"
 #include "tessera/frontends/gateway/catalogue.h"
 #include "tessera/frontends/gateway/cluster_view.h"
+#include "tessera/frontends/gateway/consumers.h"
 #include "tessera/frontends/gateway/feeds.h"
 #include "tessera/frontends/gateway/metrics.h"
+#include "tessera/frontends/gateway/public_maps.h"
 #include "tessera/frontends/gateway/seat_maps.h"
 #include "tessera/tickets/json/commands.h"
 
@@ -17,7 +20,15 @@ Command plain(Input /*in*/) {
   return T{};
 }
 
-Command hold(Input in) { return json::read_hold(in.fields, in.index); }
+Command hold(Input in) { return json::read_hold(in.fields, in.index, &in.neighbours); }
+Command hold_package(Input in) {
+  if (!api::is_series(in.event)) throw json::Error("only a series has packages");
+  return json::read_package(in.fields, in.neighbours);
+}
+Command cancel(Input in) {
+  if (api::is_series(in.event)) throw json::Error("cancel a series date by date");
+  return api::CancelEvent{};
+}
 Command read_hold(Input in) { return api::ReadHold{json::parse_hold(in.item)}; }
 Command read_order(Input in) { return api::ReadOrder{json::parse_order(in.item)}; }
 Command find_order(Input in) { return api::FindOrder{std::string(in.item)}; }
@@ -43,7 +54,12 @@ Command purchase(Input in) {
 }
 
 Command refund(Input in) {
-  return api::Refund{json::parse_order(in.item), json::read_part(in.fields, in.index)};
+  return api::Refund{json::parse_order(in.item), json::read_part(in.fields, in.index),
+                     json::read_channel(in.fields)};
+}
+
+Command change_order(Input in) {
+  return json::read_change(json::parse_order(in.item), in.fields, in.index, in.neighbours);
 }
 
 Command read_blocks(Input in) {
@@ -63,6 +79,7 @@ Command export_orders(Input in) {
 
 constexpr Role kSale = Role::kSale;
 constexpr Role kOperator = Role::kOperator;
+constexpr Body kBody = Body::kDecides;
 constexpr Body kNoBody = Body::kNothing;
 constexpr Body kNarrows = Body::kNarrows;
 constexpr auto kCommand = serve_command;
@@ -74,7 +91,10 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/events/{event}/holds/{hold}/release", kSale, kCommand, release, 200, kNarrows},
     {"POST", "/v1/events/{event}/holds/{hold}/extend", kSale, kCommand, extend},
     {"POST", "/v1/events/{event}/orders/{order}/refund", kSale, kCommand, refund, 200, kNarrows},
+    {"POST", "/v1/events/{event}/packages", kSale, kCommand, hold_package, 201},
+    {"POST", "/v1/events/{event}/orders/{order}/change", kSale, kCommand, change_order},
     {"GET", "/v1/events/{event}", kSale, kCommand, plain<api::ReadAvailability>},
+    {"POST", "/v1/batch", kSale, serve_batch, nullptr, 200, kBody, Form::kBatch},
     {"GET", "/v1/events/{event}/seat-map", kSale, serve_seat_map},
     {"GET", "/v1/events/{event}/manifest", kSale, serve_manifest},
     {"GET", "/v1/events/{event}/holds/{hold}", kSale, kCommand, read_hold},
@@ -83,15 +103,20 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/events/{event}/references", kSale, kCommand, query_order},
     {"GET", "/v1/events/{event}/buyers/{buyer}", kSale, kCommand, read_buyer},
     {"GET", "/v1/events/{event}/changes", kSale, kCommand, read_changes},
-    {"GET", "/v1/events/{event}/changes/stream", kSale, serve_stream},
+    {"GET", "/v1/events/{event}/changes/stream", kSale, serve_stream, nullptr, 200, kNoBody,
+     Form::kStream},
+    {"GET", "/v1/public/{event}/seat-map", Role::kAnyone, serve_public_map, nullptr, 200, kNoBody,
+     Form::kText},
     {"GET", "/v1/events", kSale, serve_list},
-    {"GET", "/metrics", kSale, serve_metrics},
+    {"GET", "/metrics", kSale, serve_metrics, nullptr, 200, kNoBody, Form::kText},
     {"POST", "/v1/events", kOperator, serve_create, nullptr, 201},
-    {"POST", "/v1/imports", kOperator, serve_import, nullptr, 201},
+    {"POST", "/v1/series", kOperator, serve_create_series, nullptr, 201},
+    {"POST", "/v1/imports", kOperator, serve_import, nullptr, 201, kBody, Form::kText},
     {"POST", "/v1/events/{event}/amend", kOperator, serve_amend},
     {"POST", "/v1/events/{event}/rename", kOperator, serve_rename},
     {"POST", "/v1/events/{event}/seats", kOperator, serve_add_seats},
-    {"POST", "/v1/events/{event}/imports", kOperator, serve_import_seats},
+    {"POST", "/v1/events/{event}/imports", kOperator, serve_import_seats, nullptr, 200, kBody,
+     Form::kText},
     {"POST", "/v1/events/{event}/channels/{channel}", kOperator, kCommand, set_aside},
     {"POST", "/v1/events/{event}/channels/{channel}/open", kOperator, kCommand, open_channel, 200,
      kNarrows},
@@ -101,10 +126,17 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/events/{event}/unblock", kOperator, kCommand, unblock},
     {"POST", "/v1/events/{event}/pause", kOperator, kCommand, plain<api::Pause>, 200, kNoBody},
     {"POST", "/v1/events/{event}/resume", kOperator, kCommand, plain<api::Resume>, 200, kNoBody},
+    {"POST", "/v1/events/{event}/cancel", kOperator, kCommand, cancel},
     {"POST", "/v1/events/{event}/archive", kOperator, serve_archive},
     {"GET", "/v1/events/{event}/blocks", kOperator, kCommand, read_blocks},
     {"GET", "/v1/events/{event}/orders", kOperator, kCommand, export_orders},
     {"GET", "/v1/cluster", kOperator, serve_cluster},
+    {"GET", "/v1/consumers", kOperator, serve_consumers},
+    {"POST", "/v1/consumers/{consumer}", kOperator, serve_add_consumer, nullptr, 200, kNoBody},
+    {"POST", "/v1/consumers/{consumer}/drop", kOperator, serve_drop_consumer, nullptr, 200,
+     kNoBody},
+    {"GET", "/v1/consumers/{consumer}/feed", kOperator, serve_order_feed},
+    {"POST", "/v1/consumers/{consumer}/acknowledge", kOperator, serve_acknowledge},
 });
 
 struct Parameters {
@@ -112,12 +144,31 @@ struct Parameters {
   std::string_view item;
 };
 
-std::optional<Parameters> fit(std::string_view path, std::span<const std::string> segments) {
+struct Pattern {
+  std::array<std::string_view, 6> parts;
+  size_t size = 0;
+};
+
+constexpr auto kPatterns = [] {
+  std::array<Pattern, kRoutes.size()> patterns{};
+  for (size_t i = 0; i < kRoutes.size(); ++i) {
+    for (std::string_view path = kRoutes[i].path; !path.empty();) {
+      size_t end = 1;
+      while (end < path.size() && path[end] != '/') ++end;
+      patterns[i].parts.at(patterns[i].size++) = path.substr(1, end - 1);
+      path.remove_prefix(end);
+    }
+  }
+  return patterns;
+}();
+
+std::optional<Parameters> fit(const Pattern& pattern, std::span<const std::string_view> segments) {
+  if (segments.size() != pattern.size) return std::nullopt;
   Parameters parameters;
-  for (const std::string& segment : segments) {
-    if (path.empty() || segment.empty()) return std::nullopt;
-    const std::string_view part = path.substr(1, path.find('/', 1) - 1);
-    path.remove_prefix(1 + part.size());
+  for (size_t i = 0; i < segments.size(); ++i) {
+    const std::string_view segment = segments[i];
+    const std::string_view part = pattern.parts[i];
+    if (segment.empty()) return std::nullopt;
     if (part == "{event}") {
       parameters.reference = segment;
     } else if (part.starts_with('{')) {
@@ -126,15 +177,15 @@ std::optional<Parameters> fit(std::string_view path, std::span<const std::string
       return std::nullopt;
     }
   }
-  return path.empty() ? std::optional(parameters) : std::nullopt;
+  return parameters;
 }
 
 }  // namespace
 
-Match match(std::string_view method, std::span<const std::string> segments) {
+Match match(std::string_view method, std::span<const std::string_view> segments) {
   Match found;
   for (const Route& route : kRoutes) {
-    const auto parameters = fit(route.path, segments);
+    const auto parameters = fit(kPatterns[&route - kRoutes.data()], segments);
     if (!parameters) continue;
     if (route.method == method) {
       const auto operation = static_cast<size_t>(&route - kRoutes.data()) + 1;

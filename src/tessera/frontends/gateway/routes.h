@@ -14,7 +14,11 @@ struct Match {
 };
 
 // `segments` are the path's, decoded.
-Match match(std::string_view method, std::span<const std::string> segments);
+Match match(std::string_view method, std::span<const std::string_view> segments);
 const Route& route_of(size_t operation);
+// Someone who has a hold waits for it.
+inline bool is_urgent(const Route& route) {
+  return route.path.find("{hold}/") != std::string::npos;
+}
 
 }  // namespace tessera::gateway

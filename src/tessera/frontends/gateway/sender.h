@@ -22,11 +22,15 @@ class Origin {
   virtual void on_move(api::EventId event, api::Elsewhere place) = 0;
 };
 
+// Objects that a callback will use. They have left the cache by the time of its reply.
+using Touched = std::array<const void*, 2>;
+
 // One call, on its way to a sender and back.
 struct Errand {
   Origin* origin = nullptr;
   api::EventId event = 0;
   GroupId group = 0;  // Where its origin expected the event.
+  Touched touched{};
   client::Request request;
   // For what takes the client several requests. If it is set, it is done in place of `request`.
   std::function<void(client::EmbeddedClient&, client::Callback)> steps;

@@ -6,7 +6,8 @@
 namespace tessera::gateway {
 
 struct Target {
-  absl::InlinedVector<std::string, 6> segments;
+  absl::InlinedVector<std::string_view, 6> segments;  // In the text, or in `decoded`.
+  std::unique_ptr<std::vector<std::string>> decoded;
   json::Object query;  // Its values are strings.
 };
 

@@ -3,28 +3,51 @@
 #include <absl/strings/match.h>
 #include <openssl/crypto.h>
 
+#include "tessera/frontends/gateway/call.h"
+
 namespace tessera::gateway {
 namespace {
 
-bool is_among(std::string_view given, const std::vector<std::string>& tokens) {
-  bool found = false;
-  for (const std::string& token : tokens) {
-    found |= token.size() == given.size() &&
-             CRYPTO_memcmp(token.data(), given.data(), token.size()) == 0;
+const config::Token* find_token(std::string_view given, const std::vector<config::Token>& tokens) {
+  for (const config::Token& token : tokens) {
+    if (token.secret.size() == given.size() &&
+        CRYPTO_memcmp(token.secret.data(), given.data(), given.size()) == 0)
+      return &token;
   }
-  return found;
+  return nullptr;
 }
 
 }  // namespace
 
-Role Tokens::role_of(std::string_view authorization) const {
+config::Scope scope_of(const Route& route) {
+  using enum config::Scope;
+  const bool reads = route.method == "GET";
+  if (route.role == Role::kOperator) {
+    if (route.path.ends_with("/feed") || route.path.ends_with("/acknowledge")) return kFeed;
+    if (route.path.ends_with("/cancel")) return kCancel;
+    if (route.path.ends_with("/archive")) return kArchive;
+    return reads ? kExport : kManage;
+  }
+  if (reads) return route.path == "/metrics" ? kMetrics : kRead;
+  return route.path.starts_with("/v1/events/{event}/orders/") ? kRefund : kSell;
+}
+
+// A batch needs no scope, since each of its items is judged.
+bool Bearer::may_call(const Route& route) const {
+  if (role < route.role) return false;
+  return route.role == Role::kAnyone || token->scopes.none() || route.form == Form::kBatch ||
+         token->scopes[static_cast<size_t>(scope_of(route))];
+}
+
+Bearer Tokens::bearer_of(std::string_view authorization) const {
   constexpr absl::string_view kScheme = "Bearer ";
   if (!absl::StartsWithIgnoreCase({authorization.data(), authorization.size()}, kScheme)) {
-    return Role::kAnyone;
+    return {};
   }
   const std::string_view token = authorization.substr(kScheme.size());
-  if (is_among(token, sale)) return Role::kSale;
-  return is_among(token, operators) ? Role::kOperator : Role::kAnyone;
+  if (const config::Token* found = find_token(token, sale)) return {Role::kSale, found};
+  if (const config::Token* found = find_token(token, operators)) return {Role::kOperator, found};
+  return {};
 }
 
 }  // namespace tessera::gateway

@@ -1,20 +1,30 @@
 #pragma once
 
-#include <cstdint>
-#include <string>
-#include <vector>
+#include "tessera/host/config/tokens.h"
 
 namespace tessera::gateway {
 
-// Each may do all that the ones before it may.
+struct Route;
+
+// Each may do all that the ones before it may, within its token's scopes.
 enum class Role : uint8_t { kAnyone, kSale, kOperator };
 
-struct Tokens {
-  std::vector<std::string> sale;
-  std::vector<std::string> operators;
+config::Scope scope_of(const Route& route);
 
-  // Takes an Authorization header. Its time depends on the lengths of tokens, not on their content.
-  [[nodiscard]] Role role_of(std::string_view authorization) const;
+// Whoever has sent a request.
+struct Bearer {
+  Role role = Role::kAnyone;
+  const config::Token* token = nullptr;  // Null for kAnyone. It lasts until the tokens change.
+
+  [[nodiscard]] bool may_call(const Route& route) const;
+};
+
+struct Tokens {
+  std::vector<config::Token> sale;
+  std::vector<config::Token> operators;
+
+  // Takes an Authorization header. A wrong token takes as long however nearly it is right.
+  [[nodiscard]] Bearer bearer_of(std::string_view authorization) const;
 };
 
 }  // namespace tessera::gateway

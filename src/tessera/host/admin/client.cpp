@@ -8,6 +8,7 @@
 #include "tessera/host/admin/exchange.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/config/error.h"
+#include "tessera/host/config/key_watch.h"
 #include "tessera/host/net/atlas.h"
 #include "tessera/host/net/endpoint.h"
 #include "tessera/host/os/random.h"
@@ -48,9 +49,10 @@ struct Client::Parts {
   Parts(config::Cluster file, const config::Keys& keys)
       : cluster(std::move(file)),
         atlas(cluster, {.max_age = kNameMaxAge}),
+        key_watch(keys),
         endpoint({cluster.id, keys}, {.accepts = {KeyKind::kOperatorReply},
                                       .on_stranger = [this](const net::Stranger& met) {
-                                        strangers[met.address] = met.version;
+                                        strangers[met.address] = met;
                                       }}) {
     atlas.await_names();
   }
@@ -66,7 +68,8 @@ struct Client::Parts {
     const std::string& name = name_of(target);
     const Address address = atlas.resolve(name);
     const auto stranger = strangers.find(control_of(address));
-    if (stranger != strangers.end()) return net::describe({address, stranger->second});
+    if (stranger != strangers.end())
+      return net::describe({address, stranger->second.version, stranger->second.retired});
     if (std::string problem = atlas.problem_with(name); !problem.empty()) return problem;
     const std::string there = config::to_string(address);
     return "no answer from " + (there == name ? name : fmt::format("{} at {}", name, there));
@@ -97,6 +100,7 @@ struct Client::Parts {
     Instant resend_at{};
     while (net::now() < deadline && !std::ranges::all_of(calls, is_answered) && !enough(calls)) {
       if (net::now() >= resend_at) {
+        if (key_watch.refresh()) endpoint.set_keys(key_watch.keys());
         for (size_t i = 0; i < calls.size(); ++i) ask(i);
         resend_at = net::now() + kResendAfter;
       }
@@ -119,7 +123,8 @@ struct Client::Parts {
   config::Cluster cluster;
   std::map<GroupId, Membership> memberships;
   net::Atlas atlas;
-  std::map<Address, uint8_t> strangers;  // The wire versions met in the last run.
+  std::map<Address, net::Stranger> strangers;  // Met in the last run.
+  config::KeyWatch key_watch;
   net::Endpoint endpoint;
 };
 

@@ -51,6 +51,25 @@ enum class SetAside : uint8_t {
   kLostEntries,  // They hold committed entries that the group lacks.
 };
 
+// The sums over the events that a group has now.
+struct Sales {
+  using Growable = void;
+  uint64_t free = 0;
+  uint64_t held = 0;
+  uint64_t sold = 0;
+  uint64_t orders = 0;
+};
+
+// One of the keys that seal datagrams, as config::Fingerprints.
+struct KeyStatus {
+  using Growable = void;
+  uint64_t in_use = 0;
+  uint64_t second = 0;
+  bool second_is_next = false;
+  uint64_t second_unused_ms = 0;  // At most since the key's file changed.
+  Address second_user;            // The last, or zero.
+};
+
 struct Status {
   using Growable = void;
   Run run;  // Counters start again when it changes.
@@ -66,6 +85,10 @@ struct Status {
   SetAside set_aside = SetAside::kNone;
   std::string damage;        // To its state. It rejoins once the others are all ready.
   uint16_t replica_key = 0;  // Its config::tag_of, or 0 if it does not say.
+  bool keeps_no_proof = false;  // So each of its starts waits for witnesses.
+  Sales sales;
+  std::vector<KeyStatus> keys;  // In the order of config::kSealingKeys.
+  std::string key_problem;      // Why it has not taken a key's file as that now stands.
 };
 
 struct StateDigest {
@@ -196,9 +219,16 @@ struct Pledge {
   uint8_t format = 4;  // Release 0.3.0 sends none, and means this.
 };
 
+// For the metrics: a verified backup has all that was confirmed before this time.
+struct NoteBackup {
+  using Growable = void;
+  using Answer = Done;
+  UnixMs time = 0;
+};
+
 // A new request goes on the end, and gets a handler in server/operator_handler.h.
 using Request =
     std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults, OpenBackup,
-                 ReadBackup, CloseBackup, CheckState, Dismiss, DeleteFiles, Pledge>;
+                 ReadBackup, CloseBackup, CheckState, Dismiss, DeleteFiles, Pledge, NoteBackup>;
 
 }  // namespace tessera::admin

@@ -100,15 +100,18 @@ std::vector<std::string> obstacles_to_switch(GroupId group,
   return obstacles;
 }
 
+bool have_all_switched(std::span<const Answered<Status>> statuses) {
+  return obstacles_to_switch(0, statuses).empty() &&
+         std::ranges::all_of(statuses, [](const Answered<Status>& status) {
+           return !status.value || status.value->report.format == kLogFormat;
+         });
+}
+
 void switch_format(Client& client, GroupId group, Duration timeout) {
   with_leader(client, group, timeout, [&](Target leader, std::string& obstacle) {
     const auto statuses = client.call_all(client.targets(group), GetStatus{});
+    if (have_all_switched(statuses)) return true;
     obstacle = fmt::to_string(fmt::join(obstacles_to_switch(group, statuses), "; "));
-    // Two that had not switched could still elect a leader with a disk from before the switch.
-    const auto has_switched = [](const Answered<Status>& status) {
-      return !status.value || status.value->report.format == kLogFormat;
-    };
-    if (obstacle.empty() && std::ranges::all_of(statuses, has_switched)) return true;
     if (obstacle.empty()) obstacle = ask(client, leader, Pledge{kLogFormat});
     return false;
   });

@@ -20,7 +20,10 @@ uint8_t format_of(Client& client, GroupId group, Duration timeout);
 std::vector<std::string> obstacles_to_switch(GroupId group,
                                              std::span<const Answered<Status>> statuses);
 
-// Returns once the group has committed the switch to this release's format. It begins only while
+// All must have: two that had not could still elect a leader with a disk from before the switch.
+bool have_all_switched(std::span<const Answered<Status>> statuses);
+
+// Returns once each replica has committed the switch to this release's format. It begins only while
 // there is no obstacle.
 void switch_format(Client& client, GroupId group, Duration timeout);
 

@@ -11,7 +11,7 @@ class Archiving : public Sequence<Archiving> {
             Callback done)
       : client_(client),
         event_(event),
-        archive_(archive),
+        archive_(std::move(archive)),
         timeout_(timeout),
         done_(std::move(done)) {
     archive_.listed = false;
@@ -67,7 +67,8 @@ class Archiving : public Sequence<Archiving> {
 
 void archive(Submitter& client, api::EventId event, api::Archive archive, Duration timeout,
              Callback done) {
-  std::make_shared<Archiving>(client, event, archive, timeout, as_a_repeat(std::move(done)))
+  std::make_shared<Archiving>(client, event, std::move(archive), timeout,
+                              as_a_repeat(std::move(done)))
       ->start();
 }
 

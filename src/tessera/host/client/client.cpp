@@ -131,7 +131,19 @@ Reply Client::amend_event(Amendment amendment) {
 
 Reply Client::archive_event(api::EventId event, api::Archive archive, Duration timeout) {
   return parts_->block_on([&](Callback done) {
-    parts_->client.archive_event(event, archive, std::move(done), timeout);
+    parts_->client.archive_event(event, std::move(archive), std::move(done), timeout);
+  });
+}
+
+Reply Client::read_feed(FeedRead read) {
+  return parts_->block_on([&](Callback done) {
+    client::read_feed(std::bind_front(&Client::submit, this), std::move(read), std::move(done));
+  });
+}
+
+Reply Client::acknowledge(const api::FeedReceipt& receipt, Duration timeout) {
+  return parts_->block_on([&](Callback done) {
+    client::acknowledge(std::bind_front(&Client::submit, this), receipt, timeout, std::move(done));
   });
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "tessera/host/client/options.h"
+#include "tessera/host/client/order_feed.h"
 #include "tessera/host/client/request.h"
 
 namespace tessera::client {
@@ -28,6 +29,9 @@ class Client {
   Reply archive_event(api::EventId event, Duration timeout = kDefaultTimeout) {
     return archive_event(event, {}, timeout);
   }
+  // These block too. They are as in order_feed.h.
+  Reply read_feed(FeedRead read);
+  Reply acknowledge(const api::FeedReceipt& receipt, Duration timeout = kDefaultTimeout);
 
   static constexpr size_t kMaxWaitingCalls = 65'536;
 

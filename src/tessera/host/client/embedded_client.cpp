@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "tessera/base/codec.h"
+#include "tessera/base/prefetch.h"
 #include "tessera/compat/api/previous_commands.h"
 #include "tessera/compat/client/additions.h"
 #include "tessera/host/client/ids.h"
@@ -14,19 +15,41 @@
 #include "tessera/host/client/survey.h"
 #include "tessera/host/client/urgency.h"
 #include "tessera/host/os/random.h"
+#include "tessera/replication/wire/strand.h"
 #include "tessera/tickets/api/event_text.h"
 
 namespace tessera::client {
 namespace {
 
-// Most commands fit, so that encoding one allocates once.
-constexpr size_t kUsualCommandBytes = 40;
+constexpr uint32_t kSlotsAhead = 2;
 // A callback that retries on kUnknown would never let a close end.
 constexpr int kClosingRounds = 100;
 // One that submits two for each would fill the memory first.
 constexpr size_t kClosingGrowth = 65'536;
 // Nor would it let the caller's loop sleep, while its request cannot be sent.
 constexpr Duration kRetryPause = 10ms;
+
+// The allocator would touch a buffer as it frees it and as it hands it out, and miss the cache.
+class CommandBuffers {
+ public:
+  Bytes take() {
+    if (spare_.empty()) spare_.emplace_back().reserve(kUsualBytes);
+    Bytes buffer = std::move(spare_.back());
+    spare_.pop_back();
+    buffer.clear();
+    return buffer;
+  }
+  void give_back(Bytes& buffer) {
+    if (buffer.capacity() == kUsualBytes && spare_.size() < kMostSpare)
+      spare_.push_back(std::move(buffer));
+  }
+
+ private:
+  static constexpr size_t kUsualBytes = 40;  // Most commands fit.
+  static constexpr size_t kMostSpare = 256;
+
+  std::vector<Bytes> spare_;
+};
 
 std::optional<Reply> check_size(std::string_view what, size_t size, size_t limit) {
   if (size <= limit) return std::nullopt;
@@ -37,7 +60,12 @@ std::optional<Reply> check_size(std::string_view what, size_t size, size_t limit
 // The command line and the gateway would take such a name for another event's ID.
 std::optional<Reply> check_name(const api::Command& command) {
   std::string_view name;
-  if (const auto* reserve = std::get_if<api::ReserveEvent>(&command)) name = reserve->name;
+  if (const auto* reserve = std::get_if<api::ReserveEvent>(&command)) {
+    if (reserve->series != 0 && !api::is_series(reserve->series))
+      return rejection(api::Status::kInvalid,
+                       "what was given as its series is an event, not a series");
+    name = reserve->name;
+  }
   if (const auto* amend = std::get_if<api::AmendEntry>(&command); amend != nullptr && amend->name)
     name = *amend->name;
   if (!api::parse_event(name)) return std::nullopt;
@@ -66,20 +94,24 @@ struct EmbeddedClient::Parts {
         survey(submitter.submit) {}
 
   // Open calls live in recycled slots, so that what a channel keeps is too small to allocate.
+  // They are taken in a circle that is at most half full. A body's calls are then neighbours, and
+  // each can fetch a later one into the cache, which they have left by the time of their answer.
   uint32_t remember(Open call) {
-    if (free_slots.empty()) {
-      free_slots.push_back(open.size());
-      open.emplace_back();
-    }
-    const uint32_t slot = free_slots.back();
-    free_slots.pop_back();
-    open[slot] = std::move(call);
-    return slot;
+    ++open_count;
+    do {
+      if (++newest_slot >= 2 * open_count) newest_slot = 0;
+      if (newest_slot + kSlotsAhead >= open.size()) open.resize(newest_slot + kSlotsAhead + 1);
+    } while (open[newest_slot].done);
+    prefetch(&open[newest_slot + kSlotsAhead], sizeof(Open));
+    open[newest_slot] = std::move(call);
+    return newest_slot;
   }
 
   void complete(uint32_t slot, const channel::Completion& completion, GroupId group) {
+    prefetch(&open[slot + kSlotsAhead], sizeof(Open));
     const Open call = std::exchange(open[slot], {});
-    free_slots.push_back(slot);
+    --open_count;
+    if (completion.call != nullptr) commands.give_back(completion.call->command);
     Reply reply = judge(completion, call.id, call.fresh, call.harmless);
     if (reply.is(api::Status::kUnknownEvent) && !routes.router().can_reach(call.event)) {
       const Operation operation(call.fresh ? Operation::Tries::kFirst : Operation::Tries::kKeyed);
@@ -87,7 +119,9 @@ struct EmbeddedClient::Parts {
       reply.id = call.id;
     }
     if (reply.is(api::Status::kEventArchived)) archived.insert(call.event);
-    if (!reply.is(api::Status::kUnknownEvent) && ids.on_answer(call.event, completion.format))
+    const bool knows_strands = call.fresh && wire::is_on_strand(call.id);
+    if (!knows_strands && !reply.is(api::Status::kUnknownEvent) &&
+        ids.on_answer(call.event, completion.format))
       shared_ids.on_answer(call.event, completion.format);
     reply.group = group;
     if (reply.cause == Cause::kTimedOut) reply.detail = routes.explain_silence(group);
@@ -129,6 +163,7 @@ struct EmbeddedClient::Parts {
 
   KeyKind role;
   bool counts_ids;  // As Options::uid has it do, which takes a single count.
+  CommandBuffers commands;
   Ids ids;
   SharedIds shared_ids;
   Routes routes;
@@ -137,7 +172,8 @@ struct EmbeddedClient::Parts {
   Survey survey;
   absl::flat_hash_set<api::EventId> archived;  // As answers have said.
   std::vector<Open> open;
-  std::vector<uint32_t> free_slots;
+  uint32_t open_count = 0;
+  uint32_t newest_slot = 0;
   std::vector<std::pair<Callback, Reply>> refused;  // Until the next poll.
   bool closed = false;
   bool endless = false;  // Its callbacks outlasted the close, and what they refer to may be gone.
@@ -161,11 +197,11 @@ void EmbeddedClient::close() {
 
 RequestId EmbeddedClient::submit(Request request, Callback done) {
   Parts& parts = *parts_;
+  parts.ids.prefetch(request.event);
   const RequestKind kind = api::kind_of(request.command);
   const bool fresh = kind == RequestKind::kRead || !request.id || request.id_is_new;
   RequestId id = fresh ? RequestId{} : request.id.value_or(RequestId{});
-  Bytes command;
-  command.reserve(kUsualCommandBytes);
+  Bytes command = parts.commands.take();
   Writer(command).put(request.command);
 
   if (std::optional<Reply> reply = parts.refuse(request, command, fresh)) {
@@ -207,7 +243,9 @@ void EmbeddedClient::name(Request& request) {
 void EmbeddedClient::name(Amendment& amendment) { parts_->name(amendment); }
 
 void EmbeddedClient::create_event(NewEvent event, Callback done) {
-  if (const auto problems = api::validate(event.manifest); !problems.empty()) {
+  if (const auto problems =
+          event.is_series ? api::validate_series(event.manifest) : api::validate(event.manifest);
+      !problems.empty()) {
     parts_->refused.emplace_back(
         std::move(done),
         rejection(api::Status::kInvalid, fmt::format("{}", fmt::join(problems, "\n"))));
@@ -253,7 +291,7 @@ void EmbeddedClient::amend_event(Amendment amendment, Callback done) {
 
 void EmbeddedClient::archive_event(api::EventId event, api::Archive archive, Callback done,
                                    Duration timeout) {
-  steps::archive(parts_->submitter, event, archive, timeout, std::move(done));
+  steps::archive(parts_->submitter, event, std::move(archive), timeout, std::move(done));
 }
 
 Instant EmbeddedClient::poll(bool readable) {
@@ -282,9 +320,7 @@ void EmbeddedClient::on_move(std::function<void(api::EventId, api::Elsewhere)> l
   parts_->routes.router().on_move = std::move(listener);
 }
 
-size_t EmbeddedClient::open_calls() const {
-  return parts_->open.size() - parts_->free_slots.size() + parts_->refused.size();
-}
+size_t EmbeddedClient::open_calls() const { return parts_->open_count + parts_->refused.size(); }
 
 channel::Traffic EmbeddedClient::traffic() const { return parts_->routes.traffic(); }
 

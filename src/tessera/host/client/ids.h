@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 
+#include "tessera/base/prefetch.h"
 #include "tessera/replication/wire/request.h"
 
 namespace tessera::client {
@@ -20,6 +21,7 @@ class Ids {
   // Later calls may have arrived in a copy, so they need a new draw.
   void end_burst() { drawn_ = Instant::min(); }
 
+  void prefetch(uint64_t event) const { prefetch_key(events_, event); }
   RequestId next(uint64_t event, Instant now) { return with_draw(event, draw(now)); }
   RequestId with_draw(uint64_t event, uint64_t drawn);
   // An entry of this format has answered a call to the event. Returns whether that was news.

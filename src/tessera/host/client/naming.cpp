@@ -54,8 +54,32 @@ class Naming : public Sequence<Naming> {
     // A repeat places nothing, so it may name a group that this client's cluster file lacks.
     if (bearer_ != 0 && file_lacks_group())
       event_.reserve.group_count = event_.reserve.group.value_or(0) + 1;
-    create(client_, event_, calling(&Naming::on_answer));
+    if (!api::is_series(event_.reserve.series)) return write();
+    client_.submit(
+        {.event = event_.reserve.series, .command = api::ReadManifest{}, .timeout = event_.timeout},
+        calling(&Naming::on_series));
   }
+
+  // A package adds its dates' prices, so a date must have the decimals of its series. Its group
+  // checks that too, but only when the name has been taken.
+  void on_series(Reply&& reply) {
+    // The catalogue refuses that, or has the answer to an earlier try.
+    if (reply.is(api::Status::kEventArchived)) return write();
+    const auto* packed = reply.get<api::PackedManifest>();
+    if (packed == nullptr) {
+      const Operation operation(event_.id ? Operation::Tries::kKeyed : Operation::Tries::kFirst);
+      return give_up(operation.after_look_up(std::move(reply)));
+    }
+    const std::optional<api::Manifest> series = api::unpack(packed->bytes);
+    if (!series)
+      return give_up(rejection(api::Status::kInvalid, "its series' manifest cannot be read"));
+    if (series->decimals == event_.decimals) return write();
+    give_up(rejection(
+        api::Status::kInvalid,
+        fmt::format("its currency must have {} decimals, as its series' has", series->decimals)));
+  }
+
+  void write() { create(client_, event_, calling(&Naming::on_answer)); }
 
   void on_answer(Reply&& reply) {
     // The catalogue stores its refusal, so the reason must be the same from a client with any file.

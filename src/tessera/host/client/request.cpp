@@ -27,6 +27,9 @@ PackedEvent pack_event(NewEvent event) {
                      .create = {api::pack(event.manifest, event.origin)},
                      .timeout = event.timeout,
                      .id = event.id};
+  packed.reserve.is_series = event.is_series;
+  packed.reserve.series = event.series;
+  if (!event.manifest.decimals_assumed) packed.decimals = event.manifest.decimals;
   for (api::Manifest& reading : event.older_readings) {
     const api::Origin origin = api::origin_of_older(reading, event.manifest, event.origin);
     packed.older_readings.push_back(pack_event({.manifest = std::move(reading), .origin = origin}));

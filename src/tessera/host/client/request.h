@@ -23,7 +23,8 @@ struct Request {
   // Whether nobody waits for the answer any more. If so the call ends at its timeout, even while a
   // large answer is arriving. The client's thread asks, and never after the callback.
   std::function<bool()> abandoned;
-  bool id_is_new = false;  // Only for Client, which has made `id` up for this call.
+  // No earlier try under `id` can have taken effect, as if the client had just assigned it.
+  bool id_is_new = false;
 };
 
 // The ID for a free-form idempotency key: the first half of its SHA-256, with counter 0.
@@ -42,7 +43,9 @@ struct NewEvent {
   // What earlier releases made of the same spreadsheet, the newest first. A repeat matches such an
   // event too.
   std::vector<api::Manifest> older_readings;
-  api::Origin origin;  // Of that spreadsheet.
+  api::Origin origin;       // Of that spreadsheet.
+  bool is_series = false;   // Its manifest is then an api::series_manifest.
+  api::EventId series = 0;  // Of which it is to be a date.
 };
 
 // Packing a large manifest takes tens of milliseconds, which a busy loop can spend elsewhere.
@@ -54,8 +57,9 @@ struct PackedEvent {
   // As format 1 knew the manifest, if that differs. A repeat must match an event of that time too.
   std::optional<std::pair<Checksum, api::CreateEvent>> without_decimals;
   std::vector<PackedEvent> older_readings;
+  std::optional<uint8_t> decimals;  // Unless they are assumed.
 };
-// The manifest must have passed api::validate.
+// The manifest must have passed api::validate, or be that of a series with valid terms.
 PackedEvent pack_event(NewEvent event);
 // Whether the entry is a live one that some reading of this event made.
 bool is_repeat_of(const PackedEvent& event, const api::EventEntry& entry);

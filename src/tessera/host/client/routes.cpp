@@ -88,6 +88,7 @@ void Routes::start_new_run() {
 void Routes::follow_changes(Instant now) {
   if (now >= refresh_due_) {
     group_count();
+    if (keys_.refresh()) endpoint_.set_keys(keys_.keys());
     refresh_due_ = now + kRefreshGap;
   }
   for (size_t group = 0; group < routes_.size(); ++group) {
@@ -147,7 +148,7 @@ std::string Routes::explain_silence(GroupId group) {
     return fmt::format("this client's cluster file has no group {}, nor has group 0 told of it",
                        group);
   }
-  std::string problems;
+  std::string problems = keys_.problem();
   for (const std::string& name : names_of(group)) {
     const std::string problem = atlas_.problem_with(name);
     problems += problems.empty() || problem.empty() ? problem : "; " + problem;

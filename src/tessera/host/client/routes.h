@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "tessera/host/client/options.h"
+#include "tessera/host/config/key_watch.h"
 #include "tessera/host/net/atlas.h"
 #include "tessera/host/net/endpoint.h"
 #include "tessera/tickets/routing/router.h"
@@ -45,6 +46,7 @@ class Routes final : private routing::Channels {
 
   Options options_;
   net::Atlas atlas_;
+  config::KeyWatch keys_{options_.keys};
   net::Endpoint endpoint_;
   std::vector<std::unique_ptr<Route>> routes_;  // By group. Null until it is used.
   std::map<GroupId, std::vector<std::string>> learnt_;

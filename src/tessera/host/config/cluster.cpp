@@ -14,6 +14,7 @@
 #include "tessera/host/config/error.h"
 #include "tessera/host/config/settings.h"
 #include "tessera/host/config/text_file.h"
+#include "tessera/host/config/zones.h"
 #include "tessera/host/os/lock.h"
 #include "tessera/replication/wire/limits.h"
 
@@ -46,7 +47,7 @@ Group parse_group(const toml::table& table) {
   }
   std::vector<std::string> names;
   for (const toml::node& name : *replicas) names.push_back(name.ref<std::string>());
-  return {std::move(names)};
+  return group_of(std::move(names));
 }
 
 Settings parse_settings(const toml::node& node) {
@@ -99,7 +100,7 @@ Cluster parse_text(std::string_view text, const std::filesystem::path& file) {
 
 toml::table to_toml(const Group& group) {
   toml::array names;
-  for (const std::string& name : group.names) names.push_back(name);
+  for (const std::string& name : entries_of(group)) names.push_back(name);
   return group.retired ? toml::table{{"retired", true}} : toml::table{{"replicas", names}};
 }
 

@@ -17,6 +17,7 @@ constexpr size_t kMaxGroups = 1024;
 struct Group {
   std::vector<std::string> names;  // "HOST:PORT", by ReplicaId. net/atlas.h resolves them.
   bool retired = false;            // The file then has no names for it.
+  std::vector<std::string> zones;  // One for each name, or none.
   bool operator==(const Group&) const = default;
 };
 

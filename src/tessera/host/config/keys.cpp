@@ -1,6 +1,8 @@
 #include "tessera/host/config/keys.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include "tessera/base/codec.h"
@@ -20,6 +22,7 @@ struct KeyFile {
   Holder holder;  // Replicas hold all of them.
 };
 
+// The sealing keys come first, in their order.
 constexpr std::array<KeyFile, 4> kKeyFiles{{
     {"sale.key", &Keys::sale, Holder::kSale},
     {"operator.key", &Keys::operators, Holder::kOperator},
@@ -27,24 +30,37 @@ constexpr std::array<KeyFile, 4> kKeyFiles{{
     {"service.key", &Keys::service, Holder::kReplica},
 }};
 
-void load_secret(const fs::path& folder, const KeyFile& file, Keys& keys) {
-  const fs::path path = folder / file.name;
-  std::string text = read_secret_text(path);
+void load_service_key(Keys& keys) {
+  const fs::path path = keys.folder / kKeyFiles.back().name;
+  std::string text(absl::StripPrefix(read_secret_text(path), kByteOrderMark));
   absl::StripAsciiWhitespace(&text);
-  Secret& secret = (keys.*file.secret).emplace();
+  Secret& secret = keys.service.emplace();
   if (from_hex(text, secret)) return;
   Bytes restored = secret_with({}, {});
-  const bool may_inherit = file.secret == &Keys::service;
-  if (!may_inherit || !from_hex(text, restored)) {
-    throw Error(fmt::format(
-        "{} must hold 64 hexadecimal digits{}", path.string(),
-        may_inherit ? fmt::format(", or {} in a restored cluster", 2 * restored.size()) : ""));
+  if (!from_hex(text, restored)) {
+    throw Error(fmt::format("{} must hold 64 hexadecimal digits, or {} in a restored cluster",
+                            path.string(), 2 * restored.size()));
   }
   std::copy_n(restored.begin(), secret.size(), secret.begin());
   keys.inherited = heritage_of(restored);
 }
 
+uint64_t fingerprint_of(const Secret& secret) {
+  return digest_of(encode(std::string_view("fingerprint of a key"), secret)).words[0] | 1;
+}
+
 }  // namespace
+
+const std::optional<Secret>& Keys::in_use(KeyKind kind) const {
+  return this->*kKeyFiles[place_of(kind)].secret;
+}
+
+Fingerprints Keys::fingerprints(KeyKind kind) const {
+  const auto& first = in_use(kind);
+  const auto& other = second[place_of(kind)];
+  return {first ? fingerprint_of(*first) : 0, other ? fingerprint_of(other->secret) : 0,
+          other && other->is_next};
+}
 
 Bytes Keys::service_secret() const {
   if (!service) return {};
@@ -67,11 +83,44 @@ fs::path default_key_folder(const fs::path& cluster_file) {
   return cluster_file.parent_path() / "keys";
 }
 
-Keys load_keys(const fs::path& folder, Holder holder) {
-  Keys keys;
-  for (const KeyFile& file : kKeyFiles) {
-    if (holder == Holder::kReplica || holder == file.holder) load_secret(folder, file, keys);
+fs::path key_file(const fs::path& folder, KeyKind kind) {
+  return folder / kKeyFiles[place_of(kind)].name;
+}
+
+// Two keys have labels, so that no first part of such a file is itself a valid one.
+std::string key_text(const Secret& in_use, const std::optional<SecondKey>& second) {
+  if (!second) return to_hex(in_use) + "\n";
+  return fmt::format("use {}\n{} {}\n", to_hex(in_use), second->is_next ? "next" : "previous",
+                     to_hex(second->secret));
+}
+
+void load_key(Keys& keys, KeyKind kind) {
+  const fs::path path = key_file(keys.folder, kind);
+  const std::string text = read_secret_text(path);
+  const std::vector<std::string> words = absl::StrSplit(
+      absl::StripPrefix(text, kByteOrderMark), absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
+  Secret in_use{};
+  std::optional<SecondKey> second;
+  if (words.size() == 4 && words[0] == "use" && (words[2] == "next" || words[2] == "previous"))
+    second = {.is_next = words[2] == "next"};
+  const bool sound = second ? from_hex(words[1], in_use) && from_hex(words[3], second->secret)
+                            : words.size() == 1 && from_hex(words[0], in_use);
+  if (!sound) {
+    throw Error(path.string() +
+                " must hold 64 hexadecimal digits, or the two lines that `tessera keys` writes");
   }
+  keys.*kKeyFiles[place_of(kind)].secret = in_use;
+  keys.second[place_of(kind)] = second;
+}
+
+Keys load_keys(const fs::path& folder, Holder holder) {
+  Keys keys{.folder = folder};
+  for (const KeyKind kind : kSealingKeys) {
+    if (holder == Holder::kReplica || holder == kKeyFiles[place_of(kind)].holder)
+      load_key(keys, kind);
+  }
+  if (holder == Holder::kReplica) load_service_key(keys);
+  keys.folder = fs::absolute(folder);
   return keys;
 }
 

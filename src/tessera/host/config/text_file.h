@@ -8,6 +8,9 @@
 
 namespace tessera::config {
 
+// Some editors put it at the start of a file.
+constexpr const char* kByteOrderMark = "\xef\xbb\xbf";
+
 std::string read_text(const std::filesystem::path& file);
 // These two fail if the file is open to all users.
 void check_is_private(const std::filesystem::path& file);

@@ -1,4 +1,4 @@
-// An HTTP/1.1 client for one thread, with a pool of connections to each of its servers.
+// An HTTP client for one thread, with a pool of connections to each of its servers.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "tessera/base/time.h"
+#include "tessera/host/http/message.h"
 
 namespace tessera::http {
 
@@ -17,6 +17,8 @@ struct ClientOptions {
   std::string trusted_file;       // Certificates, in PEM. Empty: the system's.
   size_t max_connections = 1;     // To each server. Further requests wait their turn.
   std::vector<std::string> kept_headers;
+  std::string authorization;  // For every request.
+  bool http2 = false;
 };
 
 // The views last for the callback.
@@ -33,9 +35,15 @@ struct Answer {
 class Client {
  public:
   struct Call {
-    std::string request;  // All its bytes.
+    std::string_view method = "GET";  // A literal, as is `content_type`.
+    std::string target;
+    absl::InlinedVector<Header, 2> headers;
+    std::string_view content_type;
+    std::string body;
     Instant deadline = kNever;
     uint32_t owner = 0;
+    // If it is set, it sees the body of a 200 as that arrives, and returns how much it has used.
+    absl::AnyInvocable<size_t(std::string_view)> progress;
     // Runs once, within `turn` or `abandon`, unless the client ends first. It may send.
     absl::AnyInvocable<void(const Answer&)> done;
   };
@@ -46,14 +54,13 @@ class Client {
 
   // Opens connections ahead of their use, and waits for them. Throws std::runtime_error.
   void connect(size_t server, size_t count, Instant deadline);
+  // The call leaves in the next turn.
   void send(size_t server, Call call);
   // Hangs up on that owner's calls.
   void abandon(uint32_t owner);
   // Sleeps until there is something to do, or until `until`, and does it.
   void turn(Instant until);
 
-  // For the Host header.
-  [[nodiscard]] const std::string& host_of(size_t server) const;
   [[nodiscard]] size_t open_calls(size_t server) const;
   // A connection to it has lately failed to open.
   [[nodiscard]] bool is_down(size_t server) const;

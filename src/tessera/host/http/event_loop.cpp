@@ -1,6 +1,6 @@
 #include "tessera/host/http/event_loop.h"
 
-#include <sys/epoll.h>
+#include <event2/event.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -12,17 +12,6 @@ namespace {
 
 constexpr size_t kUrgentThreads = 2;
 constexpr size_t kWideThreads = 3;
-// Keeps a turn under a millisecond, since tasks and alarms wait for its end.
-constexpr int kEventsPerTurn = 64;
-
-class Watch final : public Watcher {
- public:
-  explicit Watch(std::function<void()> ready) : ready_(std::move(ready)) {}
-  void on_ready(uint32_t /*events*/) override { ready_(); }
-
- private:
-  std::function<void()> ready_;
-};
 
 // Its end waits for its work. Asio's own pool hangs if one of its threads cannot be started.
 class ThreadPool {
@@ -46,6 +35,28 @@ class ThreadPool {
   boost::asio::executor_work_guard<Context::executor_type> in_use_{context_.get_executor()};
 };
 
+template <class T>
+T* made(T* pointer) {
+  if (pointer == nullptr) throw std::system_error(errno, std::generic_category(), "libevent");
+  return pointer;
+}
+
+event_base* make_base() {
+  const std::unique_ptr<event_config, void (*)(event_config*)> config(made(event_config_new()),
+                                                                      event_config_free);
+  event_config_require_features(config.get(), EV_FEATURE_ET | EV_FEATURE_EARLY_CLOSE);
+  // The client library's timers are finer than a millisecond.
+  event_config_set_flag(config.get(), EVENT_BASE_FLAG_PRECISE_TIMER | EVENT_BASE_FLAG_NOLOCK |
+                                          EVENT_BASE_FLAG_NO_CACHE_TIME |
+                                          EVENT_BASE_FLAG_IGNORE_ENV);
+  return made(event_base_new_with_config(config.get()));
+}
+
+void start_watching(event* one) {
+  if (event_add(one, nullptr) != 0)
+    throw std::system_error(errno, std::generic_category(), "event_add");
+}
+
 }  // namespace
 
 struct Background::Threads {
@@ -61,83 +72,89 @@ void Background::run(std::function<void()> work, Lane lane) {
   threads_->by_lane.at(static_cast<size_t>(lane)).run(std::move(work));
 }
 
-class EventLoop::Timer final : public Alarm {
+// Calls a function at a time, or for a descriptor's input.
+class EventLoop::Trigger final : public Alarm {
  public:
-  Timer(EventLoop& loop, std::function<void()> ring) : loop_(loop), ring_(std::move(ring)) {}
-  ~Timer() override { cancel(); }
+  Trigger(event_base* base, int fd, int16_t kinds, std::function<void()> ring)
+      : ring_(std::move(ring)), event_(made(event_new(base, fd, kinds, fire, this))) {
+    if (fd >= 0) start_watching(event_.get());
+  }
 
   void ring_by(Instant when) override {
     if (when >= due_) return;
-    cancel();
-    loop_.timers_.emplace(due_ = when, this);
-  }
-
-  void ring() {
-    cancel();
-    ring_();
+    due_ = when;
+    const Instant now = os::now();
+    const Duration left = std::max(when, now) - now;
+    const timeval time{left / 1s, (left % 1s) / 1us};
+    event_add(event_.get(), &time);
   }
 
  private:
-  void cancel() {
-    if (due_ != kNever) loop_.timers_.erase({std::exchange(due_, kNever), this});
+  static void fire(int /*fd*/, int16_t /*kinds*/, void* self) {
+    auto& trigger = *static_cast<Trigger*>(self);
+    trigger.due_ = kNever;
+    trigger.ring_();
   }
 
-  EventLoop& loop_;
   Instant due_ = kNever;
   std::function<void()> ring_;
+  Event event_;
 };
 
-EventLoop::EventLoop(Background* background)
-    : background_(background), epoll_(epoll_create1(EPOLL_CLOEXEC), "epoll_create1") {}
+void EventLoop::Free::operator()(event* one) const { event_free(one); }
+void EventLoop::Free::operator()(event_base* base) const { event_base_free(base); }
 
-void EventLoop::add(int fd, uint32_t events, Watcher& watcher) {
-  epoll_event event{.events = events, .data = {.ptr = &watcher}};
-  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) != 0) {
-    throw std::system_error(errno, std::generic_category(), "epoll_ctl");
-  }
+EventLoop::EventLoop(Background* background)
+    : background_(background), base_(make_base()), end_of_wait_(make_alarm([] {})) {
+  watch(wakeup_.fd(), [] {});  // Each signal is an edge, so it need not be cleared.
 }
 
-void EventLoop::add(int socket, Watcher& watcher) {
-  add(socket, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, watcher);
+EventLoop::~EventLoop() = default;
+
+EventLoop::Event EventLoop::add(int socket, Watcher& watcher) {
+  const auto tell = [](int /*fd*/, int16_t kinds, void* to) {
+    static_cast<Watcher*>(to)->on_ready({(kinds & EV_READ) != 0, (kinds & EV_CLOSED) != 0});
+  };
+  Event added(made(event_new(base_.get(), socket,
+                             EV_READ | EV_WRITE | EV_CLOSED | EV_ET | EV_PERSIST, tell, &watcher)));
+  start_watching(added.get());
+  return added;
 }
 
 void EventLoop::watch(int fd, std::function<void()> ready) {
-  add(fd, EPOLLIN | EPOLLET, *watches_.emplace_back(std::make_unique<Watch>(std::move(ready))));
+  watches_.push_back(
+      std::make_unique<Trigger>(base_.get(), fd, EV_READ | EV_ET | EV_PERSIST, std::move(ready)));
 }
-
-void EventLoop::turn(Instant until) {
-  if (!more_events_) {
-    std::array<pollfd, 2> inputs{{{epoll_.get(), POLLIN}, {mailbox_.fd(), POLLIN}}};
-    mailbox_.wait(inputs, timers_.empty() ? until : std::min(until, timers_.begin()->first));
-    more_events_ = inputs[0].revents != 0;
-  }
-  if (more_events_) take_events();
-  ring_alarms();
-  mailbox_.run_tasks();
-}
-
-void EventLoop::take_events() {
-  std::array<epoll_event, kEventsPerTurn> events;
-  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-  more_events_ = count == kEventsPerTurn;
-  for (int i = 0; i < count; ++i) __builtin_prefetch(events[i].data.ptr);
-  for (int i = 0; i < count; ++i) {
-    static_cast<Watcher*>(events[i].data.ptr)->on_ready(events[i].events);
-  }
-}
-
-void EventLoop::ring_alarms() {
-  const Instant now = os::now();
-  // One that is set again for a time that has passed must not keep the turn from ending.
-  for (int i = 0; i < kEventsPerTurn && !timers_.empty() && timers_.begin()->first <= now; ++i) {
-    timers_.begin()->second->ring();
-  }
-}
-
-void EventLoop::post(std::function<void()> task) { mailbox_.post(std::move(task)); }
 
 std::unique_ptr<Alarm> EventLoop::make_alarm(std::function<void()> ring) {
-  return std::make_unique<Timer>(*this, std::move(ring));
+  return std::make_unique<Trigger>(base_.get(), -1, 0, std::move(ring));
+}
+
+void EventLoop::wait(Instant until) {
+  std::unique_lock lock(mutex_);
+  const bool sleeps = posted_.empty() && until > os::now();
+  if (sleeps) sleeper_ = std::this_thread::get_id();
+  lock.unlock();
+  if (sleeps) end_of_wait_->ring_by(until);
+  event_base_loop(base_.get(), sleeps ? EVLOOP_ONCE : EVLOOP_ONCE | EVLOOP_NONBLOCK);
+}
+
+void EventLoop::run_tasks() {
+  {
+    const std::lock_guard lock(mutex_);
+    sleeper_.reset();
+    running_.swap(posted_);
+  }
+  for (auto& task : running_) std::exchange(task, nullptr)();
+  running_.clear();
+}
+
+void EventLoop::post(std::function<void()> task) {
+  std::unique_lock lock(mutex_);
+  posted_.push_back(std::move(task));
+  const auto sleeper = std::exchange(sleeper_, std::nullopt);
+  lock.unlock();
+  if (sleeper && sleeper != std::this_thread::get_id()) wakeup_.signal();
 }
 
 void EventLoop::offload(std::function<void()> work, std::function<void()> then, Lane lane) {

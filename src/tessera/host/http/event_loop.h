@@ -1,17 +1,20 @@
 #pragma once
 
-#include <set>
+#include <mutex>
+#include <thread>
 
 #include "tessera/host/http/handler.h"
-#include "tessera/host/net/mailbox.h"
+#include "tessera/host/net/poll.h"
+
+struct event;
+struct event_base;
 
 namespace tessera::http {
 
-// Hears of a descriptor's epoll events.
-class Watcher {
- public:
-  virtual ~Watcher() = default;
-  virtual void on_ready(uint32_t events) = 0;
+// A socket has changed. It may also have become writable.
+struct Readiness {
+  bool readable = false;
+  bool hung_up = false;  // A reset shows only as readable.
 };
 
 // The threads that all loops share. Its end waits for their work.
@@ -26,16 +29,30 @@ class Background {
   std::unique_ptr<Threads> threads_;
 };
 
-// A Loop on epoll. It says when a socket is ready, and so needs no buffer for one that is not.
+// A Loop on libevent. It says when a socket is ready, and so needs no buffer for one that is not.
 class EventLoop final : public Loop {
  public:
+  class Watcher {
+   public:
+    virtual ~Watcher() = default;
+    virtual void on_ready(Readiness readiness) = 0;
+  };
+  struct Free {
+    void operator()(event* one) const;
+    void operator()(event_base* base) const;
+  };
+  using Event = std::unique_ptr<event, Free>;
+
   // Without a `background`, nothing may be offloaded.
   explicit EventLoop(Background* background = nullptr);
+  ~EventLoop() override;
 
-  // Tells each change of the socket, until it is closed. The watcher must outlast that turn.
-  void add(int socket, Watcher& watcher);
-  // Sleeps until there is something to do, or until `until`, and does what is ready.
-  void turn(Instant until);
+  // Tells each change of the socket. Destroy the result before the socket is closed. Throws
+  // std::system_error.
+  [[nodiscard]] Event add(int socket, Watcher& watcher);
+  // Sleeps until there is something to do, or until `until`. Then tells watchers and rings alarms.
+  void wait(Instant until);
+  void run_tasks();
 
   void post(std::function<void()> task) override;
   std::unique_ptr<Alarm> make_alarm(std::function<void()> ring) override;
@@ -43,18 +60,18 @@ class EventLoop final : public Loop {
   void offload(std::function<void()> work, std::function<void()> then, Lane lane) override;
 
  private:
-  class Timer;
-
-  void add(int fd, uint32_t events, Watcher& watcher);
-  void take_events();
-  void ring_alarms();
+  class Trigger;
 
   Background* background_;
-  os::Descriptor epoll_;
-  bool more_events_ = false;
-  std::vector<std::unique_ptr<Watcher>> watches_;
-  std::set<std::pair<Instant, Timer*>> timers_;
-  net::Mailbox mailbox_;  // Last, because its tasks may hold alarms.
+  std::unique_ptr<event_base, Free> base_;
+  net::Wakeup wakeup_;
+  std::vector<std::unique_ptr<Trigger>> watches_;
+  std::unique_ptr<Alarm> end_of_wait_;
+  std::mutex mutex_;
+  std::optional<std::thread::id> sleeper_;
+  // Last, because tasks may hold alarms.
+  std::vector<std::function<void()>> posted_;
+  std::vector<std::function<void()>> running_;
 };
 
 }  // namespace tessera::http

@@ -5,10 +5,15 @@
 #include <memory>
 #include <variant>
 
+#include "tessera/base/check.h"
 #include "tessera/base/time.h"
 #include "tessera/host/http/message.h"
 
 namespace tessera::http {
+
+// Whose connection gives way to whose when places are short. A stranger has not shown who it is,
+// and a viewer follows a stream. What a viewer or a reader asks for is safe to ask again.
+enum class Rank : uint8_t { kStranger, kViewer, kReader, kWriter };
 
 // One request that awaits its answer. Use it on its own thread only.
 class Exchange {
@@ -18,15 +23,29 @@ class Exchange {
   virtual Request& request() = 0;
   // Call either this or `open_stream`, once.
   virtual void respond(Response response) = 0;
-
-  // Starts an answer that lasts until `end_stream`. `written` runs once the kernel has the bytes,
-  // and never if the peer has gone. A peer that closes its own side ends it. One step at a time.
-  virtual void open_stream(Response head, std::function<void()> written) = 0;
-  virtual void write_stream(SharedText text, std::function<void()> written) = 0;
-  virtual void end_stream() = 0;
   [[nodiscard]] virtual bool is_open() const = 0;
   // The peer has gone, or has closed only its own side: TCP does not say which. Any thread may ask.
   [[nodiscard]] virtual bool peer_has_closed() const = 0;
+
+  // The rest is only for an exchange that the server has made.
+
+  // For an item of a batch: gets the connection the place that the item would have got it alone.
+  // If that fails, refuse the item with Fault::kTooManyConnections.
+  [[nodiscard]] virtual bool take_place(Rank /*rank*/) { return true; }
+
+  // Sends a `shared_rest` ahead of the one that `respond` will end with. The first gives the head.
+  virtual void respond_in_part(const Response& /*part*/) { TESSERA_CHECK(false); }
+
+  // Starts an answer that lasts until `end_stream`. `written` runs once the kernel has the bytes,
+  // and never if the peer has gone. A peer that closes its own side ends it. One step at a time.
+  using Written = std::function<void()>;
+  virtual void open_stream(const Response& /*head*/, Written&& /*written*/) {
+    TESSERA_CHECK(false);
+  }
+  virtual void write_stream(const SharedText& /*text*/, Written&& /*written*/) {
+    TESSERA_CHECK(false);
+  }
+  virtual void end_stream() { TESSERA_CHECK(false); }
 };
 
 // An alarm on a loop. Destroying it cancels it.
@@ -58,9 +77,8 @@ class Loop {
   }
 };
 
-// Whose connection gives way to whose when places are short. A stranger has not shown who it is,
-// and a viewer follows a stream. What a viewer or a reader asks for is safe to ask again.
-enum class Rank : uint8_t { kStranger, kViewer, kReader, kWriter };
+// What a request takes beside its head, with a small body or a small answer.
+constexpr size_t kCallBytes = 8 * kKiB;
 
 // The terms on which a request may go on.
 struct Admission {
@@ -72,6 +90,18 @@ struct Admission {
   bool needs_length = false;
   // Sent in place of a 429 or a 504, for a caller that would take those as final.
   const Response* try_later = nullptr;
+  Room* calls = nullptr;  // For the rest of it, if it shares its connection with other requests.
+  // The answer that Request::overdue has earned it. It may be given at once, to spare the body.
+  const Response* if_overdue = nullptr;
+  // It carries other requests, and only they say whether it reads or writes. So `rank` gets its
+  // connection no place, and the handler calls Exchange::take_place for each of them.
+  bool is_batch = false;
+
+  // Each rank leaves a quarter of `calls` to the next.
+  [[nodiscard]] bool make_room_for_call(Claim& claim, size_t head_bytes) const {
+    claim = Claim(calls);
+    return claim.grow_to(kCallBytes + head_bytes, 1 + static_cast<size_t>(rank));
+  }
 };
 
 // Each I/O thread has its own.

@@ -35,6 +35,8 @@ std::string_view without_host(std::string_view target) {
   return url->encoded_path().empty() ? "/" : target.substr(url->encoded_origin().size());
 }
 
+}  // namespace
+
 const std::string& date_text() {
   thread_local std::time_t second = 0;
   thread_local std::string text;
@@ -49,63 +51,76 @@ void append_field(std::string& out, std::string_view name, std::string_view valu
   out.append(name).append(": ").append(value).append("\r\n");
 }
 
-}  // namespace
-
-RequestParser::RequestParser(Request& request, std::string& kept)
-    : Parser(request.body), request_(request), kept_(kept) {
+HeadFields::HeadFields(Request& request, std::string& kept) : request_(request), kept_(kept) {
   kept_.clear();
+  request_.first_try = false;
 }
 
-void RequestParser::keep(Place& place, std::string_view text) {
+void HeadFields::keep(Place& place, std::string_view text) {
   if (place.count++ > 0) return;
   place.start = kept_.size();
   place.size = text.size();
   kept_ += text;
 }
 
-std::optional<std::string_view> RequestParser::text_at(Place place) const {
+std::optional<std::string_view> HeadFields::text_at(Place place) const {
   if (place.count == 0) return std::nullopt;
   return std::string_view(kept_).substr(place.start, place.size);
 }
 
-void RequestParser::on_request_impl(Verb verb, Text method, Text target, int version,
-                                    Error& /*error*/) {
-  head_only_ = verb == Verb::head;
-  version_ = version;
+void HeadFields::set_method(std::string_view method) {
+  head_only_ = method == "HEAD";
   keep(method_, head_only_ ? "GET" : method);
-  keep(target_, without_host(target));
+}
+
+void HeadFields::add(std::string_view name, std::string_view value) {
+  const auto is = [name](std::string_view known) {
+    return name.size() == known.size() && beast::iequals(name, known);
+  };
+  if (is("authorization")) {
+    keep(authorization_, value);
+  } else if (is("idempotency-key")) {
+    keep(idempotency_key_, value);
+  } else if (is("last-event-id")) {
+    keep(last_event_id_, value);
+  } else if (is("tessera-first-try")) {
+    request_.first_try = value == "true";
+  }
+}
+
+bool HeadFields::finish() {
+  request_.method = text_at(method_).value_or("");
+  request_.target = text_at(target_).value_or("");
+  request_.authorization = text_at(authorization_).value_or("");
+  request_.idempotency_key = text_at(idempotency_key_);
+  request_.last_event_id = text_at(last_event_id_);
+  return authorization_.count <= 1 && idempotency_key_.count <= 1;
+}
+
+void RequestParser::on_request_impl(Verb /*verb*/, Text method, Text target, int version,
+                                    Error& /*error*/) {
+  version_ = version;
+  head_.set_method(method);
+  head_.set_target(without_host(target));
 }
 
 void RequestParser::on_field(Field field, Text name, Text value) {
   if (field == Field::host) {
     ++hosts_;
     good_host_ = is_good_host(value);
-  } else if (field == Field::authorization) {
-    keep(authorization_, value);
-  } else if (field == Field::content_type) {
-    keep(content_type_, value);
   } else if (field == Field::transfer_encoding) {
     ++encodings_;
   } else if (field == Field::expect) {
-    expects_invitation_ |= version_ >= 11 && beast::iequals(value, "100-continue");
-  } else if (beast::iequals(name, "Idempotency-Key")) {
-    keep(idempotency_key_, value);
-  } else if (beast::iequals(name, "Last-Event-ID")) {
-    keep(last_event_id_, value);
+    expects_invitation_ |= beast::iequals(value, "100-continue");
+  } else {
+    head_.add(name, value);
   }
 }
 
 bool RequestParser::finish_head() {
-  request_.method = text_at(method_).value_or("");
-  request_.target = text_at(target_).value_or("");
-  request_.authorization = text_at(authorization_).value_or("");
-  request_.content_type = text_at(content_type_).value_or("");
-  request_.idempotency_key = text_at(idempotency_key_);
-  request_.last_event_id = text_at(last_event_id_);
-  // A proxy in front could read such a head differently than we do.
-  const bool ambiguous = encodings_ != (chunked() && version_ >= 11 ? 1 : 0) ||
-                         authorization_.count > 1 || idempotency_key_.count > 1;
-  return !ambiguous && (hosts_ == 1 ? good_host_ : hosts_ == 0 && version_ < 11);
+  // A proxy in front could read any other head differently than we do.
+  return head_.finish() && encodings_ == (chunked() && version_ >= 11 ? 1 : 0) &&
+         (hosts_ == 1 ? good_host_ : hosts_ == 0 && version_ < 11);
 }
 
 void append_head(std::string& out, const Response& response, std::optional<size_t> length,

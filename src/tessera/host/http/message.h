@@ -13,16 +13,40 @@
 
 namespace tessera::http {
 
+// A body or an answer up to this size needs no room, so a sale's requests never compete for any.
+constexpr size_t kSmallBytes = 4 * kKiB;
+// The most that one read from a socket brings.
+constexpr size_t kBodyReadBytes = 48 * kKiB;
+// Reserved after a body of known length, so that a parser which reads ahead needs no copy.
+constexpr size_t kBodyPadding = 64;
+
 // The views last until the request is answered.
 struct Request {
   std::string_view method;  // A HEAD arrives as a GET, and the answer's body is dropped.
   std::string_view target;  // Without the scheme and the host, if it had them.
   std::string_view authorization;
-  std::string_view content_type;
   std::optional<std::string_view> idempotency_key;
   std::optional<std::string_view> last_event_id;
+  bool first_try = false;          // "Tessera-First-Try: true"
+  bool shares_connection = false;  // With other requests, as a stream of HTTP/2 does.
   std::string body;
   Instant arrived;  // When its first bytes were read.
+  // While its thread is short of processor time: how long it has waited to be read. Otherwise 0.
+  Duration overdue{};
+  Claim body_claim;
+
+  // Whether an earlier try may have taken effect.
+  [[nodiscard]] bool may_be_retry() const {
+    return method != "GET" && idempotency_key && !first_try;
+  }
+  // For a body of this size, and for the reads that bring it.
+  [[nodiscard]] bool make_room(size_t bytes) {
+    return bytes <= kSmallBytes || body_claim.grow_to(bytes + std::min(bytes, kBodyReadBytes));
+  }
+  void drop_body() {
+    std::string().swap(body);
+    body_claim.set(0);
+  }
 };
 
 struct Header {
@@ -42,9 +66,6 @@ struct Response {
     return body.size() + (shared_rest ? shared_rest->size() : 0);
   }
 };
-
-// A body or an answer up to this size needs no room, so a sale's requests never compete for any.
-constexpr size_t kSmallBytes = 4 * kKiB;
 
 // Moves a large body into the room, where any number of answers can share it. False if it is full.
 [[nodiscard]] inline bool put_in(Room* room, Response& response) {

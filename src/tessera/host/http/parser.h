@@ -3,6 +3,8 @@
 
 #include <boost/beast/http/basic_parser.hpp>
 
+#include "tessera/host/http/message.h"
+
 namespace tessera::http {
 
 // For one message. The body is appended to a string, whose memory the next message can use again.
@@ -38,7 +40,7 @@ class Parser : public boost::beast::http::basic_parser<kIsRequest> {
   }
   void on_header_impl(Error&) final { in_head_ = false; }
   void on_body_init_impl(const boost::optional<uint64_t>& length, Error&) final {
-    if (length) body_.reserve(*length);
+    if (length) body_.reserve(*length + kBodyPadding);
   }
   size_t on_body_impl(Text part, Error&) final { return body_.append(part), part.size(); }
   void on_chunk_header_impl(uint64_t, Text, Error&) final {}

@@ -15,8 +15,14 @@ namespace tessera::http {
 class Places {
  public:
   using Ticket = uint64_t;
+  struct Place {
+    Ticket ticket = 0;
+    Rank rank = Rank::kStranger;
+  };
 
   Places(size_t max_known, size_t spare) : max_known_(max_known), spare_(spare) {}
+
+  [[nodiscard]] size_t max_known() const { return max_known_; }
 
   // `evict` may run within a later call of this or of `promote`, and must only pass the news on.
   Ticket enter(std::function<void(Ticket)> evict) {
@@ -27,11 +33,11 @@ class Places {
   }
 
   // Fails if there is no place for it, or it has been evicted.
-  [[nodiscard]] bool promote(Ticket ticket, Rank from, Rank to) {
+  [[nodiscard]] bool promote(Place& own, Rank to) {
     const std::lock_guard lock(mutex_);
-    const auto place = all_.find({from, ticket});
+    const auto place = all_.find({own.rank, own.ticket});
     if (place == all_.end()) return false;
-    if (from == Rank::kStranger) {
+    if (own.rank == Rank::kStranger) {
       if (known_ == max_known_) {
         const auto least = all_.lower_bound({Rank::kViewer, 0});
         if (least == all_.end() || least->first.first >= to) return false;
@@ -40,14 +46,14 @@ class Places {
       ++known_;
     }
     auto moved = all_.extract(place);
-    moved.key().first = to;
+    moved.key().first = own.rank = to;
     all_.insert(std::move(moved));
     return true;
   }
 
-  void leave(Ticket ticket, Rank rank) {
+  void leave(const Place& own) {
     const std::lock_guard lock(mutex_);
-    if (const auto place = all_.find({rank, ticket}); place != all_.end()) erase(place);
+    if (const auto place = all_.find({own.rank, own.ticket}); place != all_.end()) erase(place);
   }
 
  private:

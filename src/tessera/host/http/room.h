@@ -14,6 +14,7 @@ class Room {
 
   [[nodiscard]] size_t taken() const { return taken_; }
   [[nodiscard]] bool is_half_free() const { return taken_ <= bytes_ / 2; }
+  [[nodiscard]] size_t free_bytes() const { return bytes_ - std::min<size_t>(bytes_, taken_); }
 
  private:
   friend class Claim;
@@ -34,12 +35,12 @@ class Claim {
   ~Claim() { set(0); }
 
   // Fails, and keeps what it had, if that much is not free. A claim that is alone in its room may
-  // be of any size, so that nothing is refused for ever.
-  [[nodiscard]] bool grow_to(size_t bytes) {
+  // be of any size, so that nothing is refused for ever. It may fill that many `quarters` of it.
+  [[nodiscard]] bool grow_to(size_t bytes, size_t quarters = 4) {
     if (room_ == nullptr || bytes <= bytes_) return true;
     size_t taken = room_->taken_;
     do {
-      if (taken != bytes_ && taken - bytes_ + bytes > room_->bytes_) return false;
+      if (taken != bytes_ && taken - bytes_ + bytes > room_->bytes_ * quarters / 4) return false;
     } while (!room_->taken_.compare_exchange_weak(taken, taken - bytes_ + bytes));
     bytes_ = bytes;
     return true;
@@ -60,7 +61,7 @@ using SharedText = std::shared_ptr<const std::string>;
 
 // The claim lasts as long as the text.
 inline SharedText share(std::string text, Claim claim = Claim()) {
-  claim.set(text.size());
+  claim.set(text.capacity());
   const auto both =
       std::make_shared<std::pair<std::string, Claim>>(std::move(text), std::move(claim));
   return {both, &both->first};

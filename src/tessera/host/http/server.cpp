@@ -39,6 +39,22 @@ size_t count_places(const ServerOptions& options) {
                    os::usable_memory_bytes() / 4 / bytes_each});
 }
 
+// At least some places are left to strangers.
+Places make_places(size_t count, const Limits& limits) {
+  const size_t known = std::min(limits.max_connections, count - std::min(kSparePlaces, count / 4));
+  return {known, count - known};
+}
+
+// How many of them may speak HTTP/2, which gets a sixteenth of the memory beside that.
+size_t count_sessions(size_t places) {
+  return std::min(places, std::max<size_t>(4, os::usable_memory_bytes() / 16 / kSessionBytes));
+}
+
+std::optional<Tls> load_tls(const ServerOptions& options) {
+  if (options.certificate_file.empty() && options.key_file.empty()) return std::nullopt;
+  return Tls::for_server(options.certificate_file, options.key_file);
+}
+
 // Gives `at` the port that it got. Throws std::system_error.
 os::Descriptor listen_at(Endpoint& at) {
   os::Descriptor listener(
@@ -54,18 +70,19 @@ os::Descriptor listen_at(Endpoint& at) {
   return listener;
 }
 
-// An I/O thread with its handler and its connections.
 struct Counts {
   std::atomic<size_t> open = 0;
   std::atomic<size_t> alive = 0;  // Also those that are closed, and that a handler still holds.
 };
 
+// An I/O thread with its handler and its connections.
 class Worker {
  public:
-  Worker(Background& background, const ServerOptions& options, Places& places, const Tls* tls,
-         Room& split_hellos, Counts& counts, const HandlerFactory& make_handler)
+  Worker(Background& background, const ServerOptions& options, Places& places, Places& sessions,
+         const std::optional<Tls>& tls, Room& split_hellos, Counts& counts,
+         const HandlerFactory& make_handler)
       : loop_(&background),
-        site_{loop_, options.limits, places, tls, split_hellos},
+        site_{loop_, options.limits, places, sessions, tls, split_hellos},
         handler_(make_handler(loop_)) {
     site_.handler = handler_.get();
     site_.on_closed = [&counts] { --counts.open; };
@@ -80,12 +97,17 @@ class Worker {
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "http");
       net::sharpen_timers();
-      while (!stopping_) loop_.turn(kNever);
+      while (!stopping_) {
+        loop_.wait(site_.backlog.empty() ? kNever : Instant());
+        site_.backlog.run_slice();
+        // A call is sent, its reply is taken, and its answer is written, each by a task.
+        for (int step = 0; step < 3; ++step) loop_.run_tasks();
+      }
     });
   }
 
   void serve(int socket, Places::Ticket ticket) {
-    loop_.post([this, socket, ticket] { serve_connection(site_, {socket, "accept"}, ticket); });
+    loop_.post([this, socket, ticket] { site_.serve({socket, "accept"}, ticket); });
   }
 
   void drain() {
@@ -94,10 +116,16 @@ class Worker {
     });
   }
 
-  void evict(Places::Ticket ticket) {
-    loop_.post([this, ticket] {
-      const auto found = site_.open.find(ticket);
-      if (found != site_.open.end()) found->second->close();
+  void evict(Places::Ticket ticket) { site_.evict(ticket); }
+
+  void update(const std::function<void(Handler&)>& change) {
+    loop_.post([this, change] { change(*handler_); });
+  }
+
+  void reload(const std::optional<Tls>& tls, const std::function<void(Handler&)>& update) {
+    loop_.post([this, tls, update] {
+      site_.tls = tls;
+      update(*handler_);
     });
   }
 
@@ -117,28 +145,22 @@ class Worker {
 
 }  // namespace
 
-struct Server::Parts final : Watcher {
+struct Server::Parts final : EventLoop::Watcher {
   Parts(const ServerOptions& options, const HandlerFactory& make_handler)
       : options(options),
         make_handler(make_handler),
         place_count(count_places(options)),
-        places(max_known(), place_count - max_known()) {
-    if (!options.certificate_file.empty() || !options.key_file.empty()) {
-      tls = Tls::for_server(options.certificate_file, options.key_file);
-    }
+        places(make_places(place_count, options.limits)),
+        sessions(make_places(count_sessions(place_count), options.limits)),
+        tls(load_tls(options)) {
     listen();
     for (size_t i = 0; i < options.threads; ++i) {
-      workers.push_back(std::make_unique<Worker>(background, options, places, tls ? &*tls : nullptr,
+      workers.push_back(std::make_unique<Worker>(background, options, places, sessions, tls,
                                                  split_hellos, counts, make_handler));
     }
     EventLoop& loop = workers.front()->loop();
-    loop.add(listener.get(), *this);
+    listening = loop.add(listener.get(), *this);
     pause = loop.make_alarm([this] { accept(); });
-  }
-
-  [[nodiscard]] size_t max_known() const {
-    return std::min(options.limits.max_connections,
-                    place_count - std::min(kSparePlaces, place_count / 4));
   }
 
   void listen() {
@@ -157,7 +179,7 @@ struct Server::Parts final : Watcher {
     }
   }
 
-  void on_ready(uint32_t /*events*/) override { accept(); }
+  void on_ready(Readiness /*readiness*/) override { accept(); }
 
   // Deals connections out in turn, which spreads them more evenly than SO_REUSEPORT's hash.
   void accept() {
@@ -178,6 +200,7 @@ struct Server::Parts final : Watcher {
   void stop_accepting() {
     std::promise<void> stopped;
     workers.front()->loop().post([&] {
+      listening.reset();
       listener = {};
       stopped.set_value();
     });
@@ -188,12 +211,14 @@ struct Server::Parts final : Watcher {
   const HandlerFactory make_handler;
   const size_t place_count;
   Places places;
+  Places sessions;
   std::optional<Tls> tls;
   Room split_hellos{kSplitHellosBytes};
   Counts counts;
   std::vector<std::unique_ptr<Worker>> workers;
   Background background;  // After the workers, because its last work posts to their loops.
   os::Descriptor listener;
+  EventLoop::Event listening;
   Endpoint endpoint;
   std::unique_ptr<Alarm> pause;
   size_t accepted = 0;
@@ -218,9 +243,18 @@ Server::~Server() {
   for (const auto& worker : parts_->workers) worker->stop();
 }
 
+void Server::update(const std::function<void(Handler&)>& change) {
+  for (const auto& worker : parts_->workers) worker->update(change);
+}
+
+void Server::reload(const std::function<void(Handler&)>& update) {
+  const std::optional<Tls> tls = load_tls(parts_->options);
+  for (const auto& worker : parts_->workers) worker->reload(tls, update);
+}
+
 uint16_t Server::port() const { return parts_->endpoint.port(); }
 
-size_t Server::max_connections() const { return parts_->max_known(); }
+size_t Server::max_connections() const { return parts_->places.max_known(); }
 
 std::string Server::url() const {
   const auto address = parts_->endpoint.address();

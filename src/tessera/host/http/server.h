@@ -1,5 +1,5 @@
-// An HTTP/1.1 server on Boost.Beast's parser, with TLS, and with a bound on everything a peer can
-// use up.
+// A server for HTTP/1.1 and HTTP/2, with TLS, and with a bound on everything a peer can use up.
+// libevent runs its loops, Boost.Beast parses HTTP/1.1, and nghttp2 speaks HTTP/2.
 #pragma once
 
 #include "tessera/base/bytes.h"
@@ -14,6 +14,10 @@ constexpr size_t kBodyBytesPerExtraSecond = 256 * kKiB;
 // The most that a connection takes outside the rooms.
 constexpr size_t kConnectionBytes = 32 * kKiB;
 constexpr size_t kTlsConnectionBytes = 128 * kKiB;
+// What HTTP/2 adds to those.
+constexpr size_t kSessionBytes = 192 * kKiB;
+// Requests that one HTTP/2 connection may have open.
+constexpr size_t kMaxStreams = 1000;
 // The room for TLS hellos that come in several records, while the rest is awaited.
 constexpr size_t kSplitHellosBytes = 64 * kMiB;
 
@@ -44,6 +48,12 @@ class Server {
   Server(const ServerOptions& options, const HandlerFactory& make_handler);
   // Stops accepting, ends streams, and waits for the requests in hand to be answered.
   ~Server();
+
+  // Each thread runs `change`.
+  void update(const std::function<void(Handler&)>& change);
+  // Reads the certificate and its key again, for new connections. Then each thread runs `update`.
+  // Throws as the constructor does, and then changes nothing.
+  void reload(const std::function<void(Handler&)>& update);
 
   [[nodiscard]] uint16_t port() const;
   [[nodiscard]] std::string url() const;

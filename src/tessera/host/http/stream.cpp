@@ -6,7 +6,6 @@
 #include <openssl/err.h>
 #include <openssl/rand.h>
 #include <openssl/ssl.h>
-#include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -38,6 +37,17 @@ void require(int result, std::string_view what, const std::string& file) {
       fmt::format("cannot use the TLS {} '{}': {}", what, file, take_tls_error()));
 }
 
+// Each name follows its length. The first is preferred.
+constexpr std::string_view kProtocols = "\2h2\10http/1.1";
+
+int pick_protocol(SSL* /*ssl*/, const uint8_t** chosen, uint8_t* size, const uint8_t* offered,
+                  unsigned offered_size, void* /*argument*/) {
+  const int found =
+      SSL_select_next_proto(const_cast<uint8_t**>(chosen), size, bytes_of(kProtocols).data(),
+                            kProtocols.size(), offered, offered_size);
+  return found == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
+}
+
 }  // namespace
 
 Tls::Tls() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
@@ -64,16 +74,18 @@ Tls Tls::for_server(const std::string& certificate_file, const std::string& key_
     throw std::runtime_error(
         fmt::format("cannot use the TLS key '{}': it is not the certificate's", key_file));
   }
+  SSL_CTX_set_alpn_select_cb(context, pick_protocol, nullptr);
   return tls;
 }
 
-Tls Tls::for_client(const std::string& trusted_file) {
+Tls Tls::for_client(const std::string& trusted_file, bool http2) {
   Tls tls;
   SSL_CTX* context = tls.context_.get();
   require(trusted_file.empty() ? SSL_CTX_set_default_verify_paths(context)
                                : SSL_CTX_load_verify_file(context, trusted_file.c_str()),
           "certificate", trusted_file);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  if (http2) SSL_CTX_set_alpn_protos(context, bytes_of(kProtocols).data(), 1 + kProtocols[0]);
   return tls;
 }
 
@@ -143,9 +155,14 @@ void Stream::begin_tls() {
   SSL_set_bio(ssl_, bio, bio);
 }
 
-void Stream::note(uint32_t events) {
-  hung_up_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
-  readable_ |= hung_up_ || (events & EPOLLIN) != 0;
+void Stream::note(Readiness readiness) {
+  hung_up_ |= readiness.hung_up;
+  readable_ |= hung_up_ || readiness.readable;
+}
+
+void Stream::look_for_reset() {
+  pollfd peer{.fd = fd(), .events = POLLRDHUP};
+  if (readable_ && !hung_up_) hung_up_ = poll(&peer, 1, 0) > 0;
 }
 
 size_t Stream::receive(std::span<char> into) {

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "tessera/host/http/event_loop.h"
 #include "tessera/host/os/descriptor.h"
 
 struct ssl_st;
@@ -18,7 +19,7 @@ class Tls {
  public:
   static Tls for_server(const std::string& certificate_file, const std::string& key_file);
   // Trusts the certificates in that file, or without one the system's.
-  static Tls for_client(const std::string& trusted_file);
+  static Tls for_client(const std::string& trusted_file, bool http2);
 
  private:
   friend class Stream;
@@ -35,7 +36,11 @@ class Stream {
   ~Stream();
 
   [[nodiscard]] int fd() const { return socket_.get(); }
-  void note(uint32_t events);
+  // The watcher must pass what it hears to `note`.
+  void watch(EventLoop& loop, EventLoop::Watcher& watcher) { watch_ = loop.add(fd(), watcher); }
+  void note(Readiness readiness);
+  // Lets `hung_up` show a reset without a read.
+  void look_for_reset();
 
   // Each of these does what it can now. If that is not all, call it again after the next event.
 
@@ -73,6 +78,7 @@ class Stream {
   bool succeeds(int (*call)(ssl_st*, Arguments...), std::type_identity_t<Arguments>... arguments);
 
   os::Descriptor socket_;
+  EventLoop::Event watch_;
   int error_ = 0;
   std::optional<size_t> handshake_bytes_left_;  // Only during a server's handshake.
   // All that a client has sent, while that is too little for its hello to begin. OpenSSL's state is

@@ -13,7 +13,8 @@ namespace {
 constexpr uint8_t kSliceTag = 252;
 constexpr uint8_t kProbeTag = 253;
 constexpr uint8_t kEchoTag = 254;
-// "I speak the version on this seal." It must stay the same in every version.
+// "I speak the version on this seal", or if that is the receiver's too, "I have retired its key."
+// It must stay the same in every version.
 constexpr uint8_t kNoticeTag = 255;
 
 constexpr Duration kNoticeGap = 1ms;
@@ -31,6 +32,13 @@ Address path_to(Address to, KeyKind key) { return key == KeyKind::kReplica ? Add
 }  // namespace
 
 std::string describe(const Stranger& stranger) {
+  if (const std::optional<KeyKind> key = stranger.retired) {
+    const std::string who = config::to_string(stranger.address);
+    const std::string file = config::key_file({}, *key);
+    return is_callers(opposite_of(*key))
+               ? fmt::format("{} has retired this key: get the cluster's current {}", who, file)
+               : fmt::format("{} uses a retired {}", who, file);
+  }
   if (stranger.version == kWireVersion) {
     return fmt::format("{} runs release 0.2.0, which this one does not serve",
                        config::to_string(stranger.address));
@@ -41,6 +49,8 @@ std::string describe(const Stranger& stranger) {
 
 Endpoint::Endpoint(const Keyring& keyring, const EndpointOptions& options)
     : socket_(options.local, options.buffer_bytes),
+      keys_(keyring.keys),
+      key_use_(keys_),
       sealer_(keyring),
       next_version_(keyring, 0, kWireVersion + 1),
       opener_(keyring, options.accepts, options.only_group),
@@ -51,9 +61,10 @@ Endpoint::Endpoint(const Keyring& keyring, const EndpointOptions& options)
              sealer_.run().low),
       on_stranger_(options.on_stranger) {}
 
-Draft Endpoint::prepare(GroupId group, KeyKind key, size_t message_bytes) {
+Draft Endpoint::prepare(GroupId group, KeyKind key, Address to, size_t message_bytes) {
   if (!outbox_.has_room(message_bytes + kSealBytes)) flush();
-  return {group, key, salting_.applies(group), static_cast<uint32_t>(message_bytes)};
+  return {group, key, salting_.applies(group), static_cast<uint32_t>(message_bytes),
+          key_use_.secret_for(key, to)};
 }
 
 void Endpoint::compose(const Draft& draft, ByteView head, ByteView tail) {
@@ -61,8 +72,10 @@ void Endpoint::compose(const Draft& draft, ByteView head, ByteView tail) {
   Draft::write(head, tail, outbox_.compose(draft.size()));
 }
 
-void Endpoint::answer(GroupId group, const Datagram& datagram, ByteView message) {
-  compose(prepare(group, opposite_of(datagram.key), message.size()), message, {});
+void Endpoint::answer(GroupId group, const Datagram& datagram, ByteView message, Which secret) {
+  Draft draft = prepare(group, opposite_of(datagram.key), datagram.from, message.size());
+  draft.secret = secret;
+  compose(draft, message, {});
   outbox_.address_to(datagram.from);
 }
 
@@ -73,7 +86,7 @@ void Endpoint::address_to(Address to) {
 void Endpoint::send(GroupId group, std::span<const Address> to, KeyKind key, ByteView head,
                     ByteView tail) {
   if (to.empty() || loss_.lost_for_all()) return;
-  const Draft draft = prepare(group, key, head.size() + tail.size());
+  const Draft draft = prepare(group, key, to.front(), head.size() + tail.size());
   const size_t bytes = draft.message_bytes + kSealBytes;
   const bool large = bytes > Paths::kFloorBytes;
   absl::InlinedVector<Address, kMaxReplicas> narrow;
@@ -104,6 +117,16 @@ void Endpoint::start_new_run() {
   sealer_.start_new_run();
 }
 
+void Endpoint::set_keys(const config::Keys& keys) {
+  if (keys == keys_) return;
+  flush();
+  keys_ = keys;
+  key_use_.set_keys(keys);
+  sealer_.set_keys(keys);
+  next_version_.set_keys(keys);
+  opener_.set_keys(keys);
+}
+
 void Endpoint::flush() {
   sealer_.seal(drafts_, outbox_.composed());
   drafts_.clear();
@@ -128,7 +151,7 @@ void Endpoint::send_slices(Draft draft, std::span<const Address> to, ByteView he
 void Endpoint::send_probe(GroupId group, Address to, KeyKind key, const PathProbe& probe) {
   static const Bytes padding(kMaxDatagramBytes);
   const Bytes head = encode(kProbeTag, probe);
-  Draft draft = prepare(group, key, head.size());
+  Draft draft = prepare(group, key, to, head.size());
   const ByteView tail = ByteView(padding).first(probe.bytes - draft.size());
   draft.message_bytes += tail.size();
   compose(draft, head, tail);
@@ -157,9 +180,11 @@ bool Endpoint::receive(size_t max_reads, Handler handle) {
     salting_.hear(*opened);
     opened->datagram.waited = from.waited;
     const ByteView message = opened->datagram.message;
-    if (opened->version != kWireVersion || opened->from_retired_caller) {
-      on_stranger(*opened);
-    } else if (!message.empty() && message[0] >= kSliceTag) {
+    if (opened->version != kWireVersion || opened->from_retired_caller ||
+        opened->secret == Which::kRetired) [[unlikely]]
+      return on_stranger(*opened);
+    key_use_.hear(*opened);
+    if (!message.empty() && message[0] >= kSliceTag) {
       on_own_message(*opened, handle);
     } else {
       handle(opened->group, opened->datagram);
@@ -181,10 +206,12 @@ void Endpoint::on_own_message(const Opened& opened, Handler handle) {
       handle(group, {datagram.from, datagram.key, datagram.run, *whole, datagram.waited});
     }
   } else if (tag == kProbeTag && reader.get(probe)) {
-    answer(group, datagram, encode(kEchoTag, probe));
+    answer(group, datagram, encode(kEchoTag, probe), opened.secret);
   } else if (tag == kEchoTag && reader.get(probe)) {
     paths_.on_echo(probe, now(),
                    [&](const PathProbe& next) { send_probe(group, datagram.from, back, next); });
+  } else if (tag == kNoticeTag && is_callers(back) && on_stranger_) {
+    on_stranger_({datagram.from, opened.version, datagram.key});
   } else {
     ++received_.rejected;
   }
@@ -193,16 +220,21 @@ void Endpoint::on_own_message(const Opened& opened, Handler handle) {
 // A caller is told. Replicas hear each other anyway, and nobody answers a reply.
 void Endpoint::on_stranger(const Opened& opened) {
   const Datagram& datagram = opened.datagram;
-  ++received_.other_version;
-  if (on_stranger_) on_stranger_({datagram.from, opened.version});
+  Stranger stranger{datagram.from, opened.version};
+  if (opened.secret == Which::kRetired) stranger.retired = datagram.key;
+  ++(stranger.retired ? received_.rejected : received_.other_version);
+  if (stranger.retired && is_callers(opposite_of(datagram.key))) return;
+  if (on_stranger_) on_stranger_(stranger);
   if (!is_callers(datagram.key) || now() < notice_due_) return;
   notice_due_ = now() + kNoticeGap;
   flush();
   // Without a salt, which not every release opens.
-  const Draft notice{opened.group, opposite_of(datagram.key), false, sizeof kNoticeTag};
+  const Draft notice{opened.group, opposite_of(datagram.key), false, sizeof kNoticeTag,
+                     opened.secret};
   Draft::write(encode(kNoticeTag), {}, outbox_.compose(notice.size()));
   outbox_.address_to(datagram.from);
-  (opened.version == kWireVersion ? next_version_ : sealer_).seal({&notice, 1}, outbox_.composed());
+  const bool is_old = opened.version == kWireVersion && !stranger.retired;
+  (is_old ? next_version_ : sealer_).seal({&notice, 1}, outbox_.composed());
   outbox_.flush();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/compat/net/salting.h"
+#include "tessera/host/net/key_use.h"
 #include "tessera/host/net/loss.h"
 #include "tessera/host/net/outbox.h"
 #include "tessera/host/net/paths.h"
@@ -18,11 +19,13 @@ struct Received {
   uint64_t other_version = 0;  // Authentic, but of another wire version.
 };
 
-// One that has the cluster's keys, and another wire version. With this one's, it is a caller of
-// release 0.2.0.
+// One that has the cluster's keys and another wire version, or that disagrees about a key. If it is
+// neither, it is a caller of release 0.2.0.
 struct Stranger {
   Address address;
   uint8_t version = 0;
+  // It uses a key that has been retired here or, for a reply, has retired the one in use here.
+  std::optional<KeyKind> retired;
 };
 std::string describe(const Stranger& stranger);
 
@@ -51,6 +54,8 @@ class Endpoint {
   void start_salting(GroupId group) { salting_.start(group); }
   // Sends what is queued, and goes on as a new sender.
   void start_new_run();
+  // Sends what is queued, and goes on with these. It does nothing if it has them already.
+  void set_keys(const config::Keys& keys);
   // As Socket::receive, for authentic messages only. It may queue answers, so flush afterwards.
   bool receive(size_t max_reads, Handler handle);
 
@@ -60,6 +65,7 @@ class Endpoint {
   [[nodiscard]] uint64_t path_changes() const { return paths_.changes(); }
 
   [[nodiscard]] Run run() const { return sealer_.run(); }
+  [[nodiscard]] const KeyUse& key_use() const { return key_use_; }
   [[nodiscard]] Socket& socket() { return socket_; }
   [[nodiscard]] const Socket& socket() const { return socket_; }
   [[nodiscard]] Sources& sources() { return sources_; }
@@ -69,9 +75,9 @@ class Endpoint {
 
  private:
   // Flushes if the outbox is full.
-  Draft prepare(GroupId group, KeyKind key, size_t message_bytes);
+  Draft prepare(GroupId group, KeyKind key, Address to, size_t message_bytes);
   void compose(const Draft& draft, ByteView head, ByteView tail);
-  void answer(GroupId group, const Datagram& datagram, ByteView message);
+  void answer(GroupId group, const Datagram& datagram, ByteView message, Which secret);
   void address_to(Address to);
   void send_slices(Draft draft, std::span<const Address> to, ByteView head, ByteView tail);
   void send_probe(GroupId group, Address to, KeyKind key, const PathProbe& probe);
@@ -79,6 +85,8 @@ class Endpoint {
   void on_stranger(const Opened& opened);
 
   Socket socket_;
+  config::Keys keys_;
+  KeyUse key_use_;
   Sealer sealer_;
   Sealer next_version_;  // Release 0.2.0 reports no notice of its own version.
   Opener opener_;

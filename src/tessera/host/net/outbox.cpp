@@ -13,7 +13,7 @@ namespace {
 
 // Small enough to still be in the CPU's cache when the kernel copies it out.
 constexpr size_t kMaxQueuedBytes = 256 * kKiB;
-constexpr size_t kMaxQueuedCopies = 1024;
+constexpr size_t kMaxQueuedStretches = 1024;
 // UDP_MAX_SEGMENTS, in the oldest kernels that have GSO.
 constexpr size_t kMaxSegments = 64;
 
@@ -36,7 +36,7 @@ bool Outbox::Train::takes(uint32_t size) const {
 }
 
 bool Outbox::has_room(size_t size) const {
-  return used_ + size <= kMaxQueuedBytes && copies_.size() < kMaxQueuedCopies;
+  return used_ + size <= kMaxQueuedBytes && stretches_.size() < kMaxQueuedStretches;
 }
 
 std::span<uint8_t> Outbox::compose(size_t size) {
@@ -56,7 +56,14 @@ void Outbox::address_to(Address to) {
   Train& train = trains_[last->second];
   ++train.count;
   train.bytes += size;
-  copies_.push_back({last->second, newest_, size});
+  Stretch* const before = train.stretches > 0 ? &stretches_[train.last_stretch] : nullptr;
+  if (before != nullptr && before->offset + before->size == newest_) {
+    before->size += size;
+  } else {
+    ++train.stretches;
+    train.last_stretch = stretches_.size();
+    stretches_.push_back({last->second, newest_, size});
+  }
   ++sent_.datagrams;
   sent_.bytes += size;
 }
@@ -68,7 +75,7 @@ void Outbox::address_alone_to(Address to) {
 }
 
 void Outbox::lay_out() {
-  vectors_.resize(copies_.size());
+  vectors_.resize(stretches_.size());
   headers_.clear();
   iovec* free_vector = vectors_.data();
   for (Train& train : trains_) {
@@ -76,7 +83,7 @@ void Outbox::lay_out() {
                   .msg_namelen = sizeof train.to,
                   .msg_iov = free_vector,
                   .msg_control = train.control.data()};
-    free_vector += train.count;
+    free_vector += train.stretches;
     if (train.source != 0) {
       add_control(header, IPPROTO_IP, IP_PKTINFO,
                   in_pktinfo{.ipi_spec_dst = {htonl(train.source)}});
@@ -86,21 +93,21 @@ void Outbox::lay_out() {
     }
     headers_.push_back({.msg_hdr = header});
   }
-  for (const Copy& copy : copies_) {
-    msghdr& header = headers_[copy.train].msg_hdr;
-    header.msg_iov[header.msg_iovlen++] = {arena_.data() + copy.offset, copy.size};
+  for (const Stretch& stretch : stretches_) {
+    msghdr& header = headers_[stretch.train].msg_hdr;
+    header.msg_iov[header.msg_iovlen++] = {arena_.data() + stretch.offset, stretch.size};
   }
 }
 
 // By errno.
-void Outbox::count_refusal(const msghdr& refused) {
-  sent_.unsent += refused.msg_iovlen;
+void Outbox::count_refusal(const msghdr& refused, size_t datagrams) {
+  sent_.unsent += datagrams;
   const auto* name = static_cast<const sockaddr_in*>(refused.msg_name);
   const Address to{ntohl(name->sin_addr.s_addr), ntohs(name->sin_port)};
   if (errno == EMSGSIZE) {
     if (std::ranges::count(narrow_routes_, to) == 0) narrow_routes_.push_back(to);
   } else if (errno != EAGAIN && errno != ENOBUFS) {
-    sent_.failed += refused.msg_iovlen;
+    sent_.failed += datagrams;
     sent_.failed_to = to;
     sent_.failed_errno = errno;
     // Kernels differ in which of these they give for a source that the machine lacks.
@@ -109,12 +116,16 @@ void Outbox::count_refusal(const msghdr& refused) {
 }
 
 // The kernel refuses GSO on a device without checksum offload, and on a route whose MTU shrank.
-void Outbox::send_singly(int fd, msghdr train) {
-  const std::span datagrams(train.msg_iov, std::exchange(train.msg_iovlen, 1));
+void Outbox::send_singly(int fd, msghdr train, size_t segment) {
+  const std::span stretches(train.msg_iov, std::exchange(train.msg_iovlen, 1));
   train.msg_controllen -= kSegmentBytes;
-  for (iovec& datagram : datagrams) {
-    train.msg_iov = &datagram;
-    if (sendmsg(fd, &train, 0) < 0) count_refusal(train);
+  for (const iovec& stretch : stretches) {
+    for (size_t at = 0; at < stretch.iov_len; at += segment) {
+      iovec datagram{static_cast<uint8_t*>(stretch.iov_base) + at,
+                     std::min(segment, stretch.iov_len - at)};
+      train.msg_iov = &datagram;
+      if (sendmsg(fd, &train, 0) < 0) count_refusal(train, 1);
+    }
   }
 }
 
@@ -142,15 +153,16 @@ void Outbox::flush() {
       ++sent_.detours;
       continue;
     }
+    const Train& train = trains_[next];
     const msghdr& refused = headers_[next++].msg_hdr;
-    if (!full && refused.msg_iovlen > 1) {
-      send_singly(fd, refused);
+    if (!full && train.count > 1) {
+      send_singly(fd, refused, train.segment);
     } else {
-      count_refusal(refused);
+      count_refusal(refused, train.count);
     }
   }
   used_ = 0;
-  copies_.clear();
+  stretches_.clear();
   trains_.clear();
   last_train_.erase(last_train_.begin(), last_train_.end());  // clear() would free the table.
 }

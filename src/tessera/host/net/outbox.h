@@ -49,7 +49,8 @@ class Outbox {
   static constexpr size_t kSourceBytes = CMSG_SPACE(sizeof(in_pktinfo));
   static constexpr size_t kSegmentBytes = CMSG_SPACE(sizeof(uint16_t));
 
-  struct Copy {
+  // Datagrams of one train that are neighbours in the arena.
+  struct Stretch {
     uint32_t train;
     uint32_t offset;
     uint32_t size;
@@ -61,21 +62,23 @@ class Outbox {
     uint32_t segment = 0;
     uint32_t count = 0;
     uint32_t bytes = 0;
+    uint32_t stretches = 0;
+    uint32_t last_stretch = 0;
     alignas(cmsghdr) std::array<uint8_t, kSourceBytes + kSegmentBytes> control{};
 
     [[nodiscard]] bool takes(uint32_t size) const;
   };
 
   void lay_out();
-  void count_refusal(const msghdr& refused);
-  void send_singly(int fd, msghdr train);
+  void count_refusal(const msghdr& refused, size_t datagrams);
+  void send_singly(int fd, msghdr train, size_t segment);
 
   const Socket& socket_;
   Sources& sources_;
   Bytes arena_;
   uint32_t newest_ = 0;  // Where the last composed datagram starts.
   uint32_t used_ = 0;
-  std::vector<Copy> copies_;
+  std::vector<Stretch> stretches_;
   std::vector<Train> trains_;
   absl::flat_hash_map<uint64_t, uint32_t> last_train_;  // By receiver.
   std::vector<iovec> vectors_;

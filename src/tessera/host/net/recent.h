@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <utility>
 
 namespace tessera::net {
@@ -14,11 +15,15 @@ class Recent {
   static constexpr size_t kCallers = 32768;
 
   void note(const Key& key, Value value) {
+    // A body's datagrams come in a row.
+    if (last_ && last_->first == key && last_->second == value) return;
+    last_ = {key, value};
     if (newer_.size() >= kCallers) older_ = std::exchange(newer_, {});
     newer_[key] = value;
   }
 
   void forget(const Key& key) {
+    last_.reset();
     newer_.erase(key);
     older_.erase(key);
   }
@@ -32,6 +37,7 @@ class Recent {
   }
 
  private:
+  std::optional<std::pair<Key, Value>> last_;
   absl::flat_hash_map<Key, Value> newer_;
   absl::flat_hash_map<Key, Value> older_;
 };

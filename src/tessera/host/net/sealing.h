@@ -7,10 +7,9 @@
 #include <optional>
 
 #include "tessera/host/config/keys.h"
+#include "tessera/host/net/cipher.h"
 #include "tessera/replication/ports/network.h"
 #include "tessera/replication/wire/limits.h"
-
-struct evp_cipher_ctx_st;
 
 namespace tessera::net {
 
@@ -24,14 +23,31 @@ struct Keyring {
   config::Keys keys;
 };
 
-struct FreeCipher {
-  void operator()(evp_cipher_ctx_st* context) const;
-};
-using Cipher = std::unique_ptr<evp_cipher_ctx_st, FreeCipher>;
-
 constexpr bool is_callers(KeyKind key) {
   return key == KeyKind::kSale || key == KeyKind::kOperator;
 }
+
+// Of a kind's secrets. The one that was retired last serves only to tell its users so.
+enum class Which : uint8_t { kInUse, kSecond, kRetired };
+
+// A keyring as rotations change it.
+class Secrets {
+ public:
+  static constexpr std::array kAll{Which::kInUse, Which::kSecond, Which::kRetired};
+
+  explicit Secrets(const Keyring& keyring) : cluster_(keyring.cluster) { set(keyring.keys); }
+
+  void set(const config::Keys& keys);
+  [[nodiscard]] const std::optional<config::Secret>& of(KeyKind kind, Which which) const {
+    return secrets_[config::place_of(kind)][static_cast<size_t>(which)];
+  }
+  [[nodiscard]] Uid cluster() const { return cluster_; }
+
+ private:
+  Uid cluster_;
+  std::array<std::array<std::optional<config::Secret>, kAll.size()>, config::kSealingKeys.size()>
+      secrets_;
+};
 
 // A datagram that has its message, and is still to be sealed.
 struct Draft {
@@ -39,6 +55,7 @@ struct Draft {
   KeyKind kind = KeyKind::kSale;
   bool salted = true;
   uint32_t message_bytes = 0;
+  Which secret = Which::kInUse;
 
   [[nodiscard]] size_t size() const {
     return message_bytes + kSealBytes - (salted ? 0 : sizeof(uint64_t));
@@ -58,6 +75,8 @@ class Sealer {
   // secrets. The salt is drawn only now, so copies that share it also share these messages.
   void seal(std::span<const Draft> drafts, std::span<uint8_t> datagrams);
   void start_new_run();
+  // Its run and its counters go on.
+  void set_keys(const config::Keys& keys);
 
   [[nodiscard]] Run run() const { return run_; }
 
@@ -65,13 +84,13 @@ class Sealer {
   struct Stream {
     uint64_t counter = 0;
     uint64_t leapt_by = 0;  // The draw of its last leap.
-    uint64_t epoch = 0;     // Of the cipher.
-    Cipher cipher;
+    uint64_t epoch = 0;     // Of the ciphers.
+    std::array<std::optional<Cipher>, Secrets::kAll.size()> ciphers;
   };
 
   void seal_one(const Draft& draft, uint64_t draw, std::span<uint8_t> datagram);
 
-  Keyring keyring_;
+  Secrets secrets_;
   Run run_;
   uint64_t first_counter_;
   uint8_t version_;
@@ -84,6 +103,7 @@ struct Opened {
   uint8_t version = 0;  // The seal is the same in all, so that a mismatch can be named.
   std::optional<uint64_t> salt;
   bool from_retired_caller = false;  // A program of release 0.2.0.
+  Which secret = Which::kInUse;
 };
 
 class Opener {
@@ -96,18 +116,29 @@ class Opener {
 
   // Decrypts in place. Empty if the datagram is not authentic, or not meant for this opener.
   std::optional<Opened> open(Address from, std::span<uint8_t> sealed);
+  // Forgets every sender's key, so that none outlasts its secret.
+  void set_keys(const config::Keys& keys);
 
   [[nodiscard]] size_t cached_keys() const { return recent_.size() + older_.size(); }
 
  private:
-  using KeyName = std::array<uint64_t, 4>;
+  using KeyName = std::tuple<uint64_t, uint64_t, uint64_t, uint64_t>;
+  struct Known {
+    Cipher cipher;
+    Which secret;
+  };
 
-  Keyring keyring_;
+  bool open_into(Opened& opened, std::span<uint8_t> sealed);
+
+  Secrets secrets_;
   std::vector<KeyKind> kinds_;
   std::optional<GroupId> group_;
   // When `recent_` is full it becomes `older_`. A key in use moves back.
-  absl::flat_hash_map<KeyName, Cipher> recent_;
-  absl::flat_hash_map<KeyName, Cipher> older_;
+  absl::flat_hash_map<KeyName, Known> recent_;
+  absl::flat_hash_map<KeyName, Known> older_;
+  // In `recent_`. Most datagrams have the same sender as the one before.
+  KeyName latest_name_{};
+  Known* latest_ = nullptr;
 };
 
 }  // namespace tessera::net

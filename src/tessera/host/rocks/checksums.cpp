@@ -13,7 +13,10 @@ class Generator final : public rocksdb::FileChecksumGenerator {
  public:
   Generator() { XXH3_64bits_reset(&state_); }
 
-  void Update(const char* data, size_t size) override { XXH3_64bits_update(&state_, data, size); }
+  void Update(const char* data, size_t size) override {
+    XXH3_64bits_update(&state_, data, size);
+    clear_vector_state();
+  }
   void Finalize() override {}
   [[nodiscard]] std::string GetChecksum() const override {
     return std::to_string(XXH3_64bits_digest(&state_));

@@ -5,6 +5,7 @@
 
 #include "tessera/base/checksum.h"
 #include "tessera/host/rocks/checksums.h"
+#include "tessera/host/rocks/manifest.h"
 
 namespace tessera::state {
 namespace {
@@ -44,15 +45,15 @@ class CheckedExport final : public Export {
   };
   struct Reading {
     const FrozenFiles::File& file;
-    uint64_t checked = 0;              // Bytes, from the start.
-    FileCheck check;                   // While some are, but not all.
+    uint64_t from = UINT64_MAX;  // The bytes between these two have been checked.
+    uint64_t checked = 0;
+    FileCheck check;                   // Until the end is reached.
     std::map<uint64_t, Piece> pieces;  // What the check was given, by offset.
   };
 
   Bytes read(Reading& reading, uint64_t offset, uint64_t size) const {
-    while (reading.checked < offset) {
-      read_on(reading, std::min(offset - reading.checked, kReadPieceBytes));
-    }
+    if (offset < reading.from) begin_check(reading, offset);
+    read_up_to(reading, offset);
     Bytes bytes;
     while (bytes.size() < size) {
       const uint64_t at = offset + bytes.size();
@@ -62,9 +63,25 @@ class CheckedExport final : public Export {
     return bytes;
   }
 
+  // A following backup has the start of a file, and asks only for the rest. If another reader's
+  // first requests were merely overtaken, the new check also covers what that one has been given.
+  void begin_check(Reading& reading, uint64_t from) const {
+    reading.check = reading.file.new_check(from);
+    reading.from = reading.checked = from;
+    for (const auto& [begin, piece] : std::exchange(reading.pieces, {})) {
+      read_up_to(reading, begin);
+      require_same(reading, piece, read_on(reading, piece.size));
+    }
+  }
+
+  void read_up_to(Reading& reading, uint64_t offset) const {
+    while (reading.checked < offset) {
+      read_on(reading, std::min(offset - reading.checked, kReadPieceBytes));
+    }
+  }
+
   ByteView read_on(Reading& reading, uint64_t size) const {
     const ByteView bytes = reader_.read(frozen_->path_of(reading.file), reading.checked, size);
-    if (reading.checked == 0) reading.check = reading.file.new_check();
     reading.check(bytes);
     reading.pieces[reading.checked] = {size, checksum_of(bytes)};
     reading.checked += size;
@@ -75,12 +92,15 @@ class CheckedExport final : public Export {
   // Stops at the end of the piece that `offset` is in.
   ByteView read_again(const Reading& reading, uint64_t offset, uint64_t most) const {
     const auto& [begin, piece] = *std::prev(reading.pieces.upper_bound(offset));
-    const std::filesystem::path path = frozen_->path_of(reading.file);
-    const ByteView bytes = reader_.read(path, begin, piece.size);
-    if (checksum_of(bytes) != piece.checksum) {
-      throw Damaged("the checkpoint is damaged: " + path.string() + " changed while it was copied");
-    }
+    const ByteView bytes = reader_.read(frozen_->path_of(reading.file), begin, piece.size);
+    require_same(reading, piece, bytes);
     return bytes.subspan(offset - begin, std::min(most, begin + piece.size - offset));
+  }
+
+  void require_same(const Reading& reading, const Piece& piece, ByteView bytes) const {
+    if (checksum_of(bytes) == piece.checksum) return;
+    throw Damaged("the checkpoint is damaged: " + frozen_->path_of(reading.file).string() +
+                  " changed while it was copied");
   }
 
   std::unique_ptr<const FrozenFiles> frozen_;
@@ -93,9 +113,16 @@ class CheckedExport final : public Export {
 
 // Only RocksDB can read its manifest and CURRENT, and it does so only at an open. It takes a
 // damaged last record for a torn write, and then opens a state from before `sequence`.
-FileCheck check_by_opening(rocksdb::DB& db, rocksdb::SequenceNumber sequence, uint64_t size) {
-  return [&db, sequence, left = size](ByteView piece) mutable {
-    if ((left -= piece.size()) > 0) return;
+// An open takes longer as the state grows, so a check of the manifest's end goes by checksums alone.
+FileCheck check_of_manifest(rocksdb::DB& db, rocksdb::SequenceNumber sequence, uint64_t size,
+                            uint64_t& from) {
+  from -= from % kManifestBlockBytes;
+  return [&db, sequence, size, from, bytes = Bytes()](ByteView piece) mutable {
+    append(bytes, piece);
+    if (from + bytes.size() < size) return;
+    if (!are_intact_records(bytes))
+      throw Damaged("the checkpoint is damaged: a bad record in the manifest in " + db.GetName());
+    if (from > 0) return;
     rocksdb::Options options = db.GetOptions();
     options.listeners.clear();
     rocksdb::DB* opened = nullptr;
@@ -124,13 +151,17 @@ FrozenFiles::FrozenFiles(std::shared_ptr<rocksdb::DB> db, const Volumes& volumes
   for (const rocksdb::LiveFileStorageInfo& file : live) {
     if (!is_data_file(file.relative_filename) && !is_manifest(file.relative_filename)) continue;
     File& added = files_.emplace_back(
-        File{file.relative_filename, file.size, [] { return [](ByteView /*piece*/) {}; }});
+        File{file.relative_filename, file.size, [](uint64_t& /*from*/) { return [](ByteView /*piece*/) {}; }});
     if (is_manifest(added.name)) {
-      added.new_check = std::bind_front(check_by_opening, std::ref(*db_),
+      added.new_check = std::bind_front(check_of_manifest, std::ref(*db_),
                                         snapshot_.snapshot()->GetSequenceNumber(), file.size);
     }
     if (!is_data_file(added.name) || file.file_checksum.empty()) continue;
-    added.new_check = std::bind_front(check_by_xxh3, path_of(added), file.size, file.file_checksum);
+    added.new_check = [path = path_of(added), size = file.size,
+                       sum = file.file_checksum](uint64_t& from) {
+      from = 0;
+      return check_by_xxh3(path, size, sum);
+    };
   }
 }
 
@@ -140,8 +171,9 @@ std::filesystem::path FrozenFiles::path_of(const File& file) const {
 
 void FrozenFiles::verify(const File& file, DirectReader* direct) const {
   const std::filesystem::path path = path_of(file);
-  const FileCheck check = file.new_check();
-  for (uint64_t at = 0; at < file.size; at += kReadPieceBytes) {
+  uint64_t at = 0;
+  const FileCheck check = file.new_check(at);
+  for (; at < file.size; at += kReadPieceBytes) {
     const size_t size = std::min(file.size - at, kReadPieceBytes);
     direct != nullptr ? check(direct->read(path, at, size)) : check(read_at(path, at, size));
   }

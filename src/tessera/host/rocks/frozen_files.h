@@ -28,7 +28,8 @@ class FrozenFiles {
   struct File {
     std::string name;
     uint64_t size = 0;
-    std::function<FileCheck()> new_check;
+    // It moves `from` back to where the check has to begin.
+    std::function<FileCheck(uint64_t& from)> new_check;
   };
 
   FrozenFiles(std::shared_ptr<rocksdb::DB> db, const Volumes& volumes);

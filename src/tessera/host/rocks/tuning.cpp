@@ -1,5 +1,6 @@
 #include "tessera/host/rocks/tuning.h"
 
+#include <isa-l/crc.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
@@ -9,6 +10,7 @@
 #include "tessera/base/codec.h"
 #include "tessera/base/last_words.h"
 #include "tessera/host/os/read_clock.h"
+#include "tessera/base/xxh3.h"
 #include "tessera/host/rocks/checksums.h"
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/held_writes.h"
@@ -158,6 +160,19 @@ Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choic
 }
 
 }  // namespace tessera::state
+
+// Debian builds RocksDB without the processor's CRC instructions, and a third of a flush then goes
+// to the checksums of its large values. This takes the place of its function.
+namespace rocksdb::crc32c {
+// NOLINTNEXTLINE(readability-identifier-naming)
+[[gnu::visibility("default")]] uint32_t Extend(uint32_t crc, const char* data, size_t size) {
+  TESSERA_CHECK(size <= INT_MAX);
+  auto* const bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(data));
+  crc = ~crc32_iscsi(bytes, static_cast<int>(size), ~crc);
+  tessera::clear_vector_state();
+  return crc;
+}
+}  // namespace rocksdb::crc32c
 
 // Debian builds RocksDB with its assertions, and some of them assert that the disk works. This
 // takes the place of the C library's handler, which would abort without naming the error.

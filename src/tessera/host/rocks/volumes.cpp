@@ -34,10 +34,14 @@ class VolumeCheck {
  public:
   VolumeCheck(std::filesystem::path path, uint64_t event) : path_(std::move(path)), event_(event) {}
 
-  // These two describe the volume, from its start to its end.
+  // These three describe the volume, from its start to its end.
   void expect_padding(uint64_t end) {
     if (end > described_) stretches_.push_back({Kind::kPadding, end - described_});
     described_ = end;
+  }
+  void skip_to(uint64_t offset) {
+    stretches_.clear();
+    described_ = offset;
   }
   void expect(const Run& run) {
     expect_padding(run.offset);
@@ -125,11 +129,14 @@ void Volumes::after_commit() {
 }
 
 FileCheck check_of_volume(rocksdb::DB& db, const rocksdb::Snapshot* snapshot, uint64_t serial,
-                          const Volumes::Volume& volume) {
+                          const Volumes::Volume& volume, uint64_t& from) {
+  const uint64_t wanted = std::exchange(from, 0);
   VolumeCheck check(volume_path(db.GetName(), serial), volume.event);
   scan_runs(db, snapshot, volume.event, volume.first, [&](uint64_t /*event*/, const Run& run) {
-    if (run.volume == serial) check.expect(run);
-    return run.volume == serial;
+    if (run.volume != serial) return false;
+    if (run.offset == wanted) check.skip_to(from = run.offset);
+    check.expect(run);
+    return true;
   });
   check.expect_padding(volume.size);
   return check;

@@ -81,7 +81,8 @@ class Volumes {
 };
 
 // Any thread may call it, with a pin and a description from the time of the snapshot.
+// The check begins at `from` if a run does. Otherwise it sets that to 0.
 FileCheck check_of_volume(rocksdb::DB& db, const rocksdb::Snapshot* snapshot, uint64_t serial,
-                          const Volumes::Volume& volume);
+                          const Volumes::Volume& volume, uint64_t& from);
 
 }  // namespace tessera::state

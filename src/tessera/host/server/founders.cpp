@@ -64,6 +64,7 @@ class RollCall {
 
  private:
   void ask() {
+    link_.set_keys(whereabouts_.keys());
     link_.follow(whereabouts_.binding());
     peers_ = whereabouts_.addresses();
     for (size_t id = 0; id < calls_.size(); ++id) {
@@ -116,13 +117,13 @@ class RollCall {
                                  .membership = founding_membership(options_.group_size()),
                                  .clock = net::wall_clock(),
                                  .newest_format = kLogFormat};
-    respond(
-        {.value = encode(admin::Status{.run = link_.run(),
-                                       .incarnation = Incarnation::kFounder,
-                                       .report = report,
-                                       .build = options_.build,
-                                       .founding = true,
-                                       .unresolved = whereabouts_.unresolved(report.membership)})});
+    respond({.value = encode(admin::Status{.run = link_.run(),
+                                           .incarnation = Incarnation::kFounder,
+                                           .report = report,
+                                           .build = options_.build,
+                                           .founding = true,
+                                           .unresolved = whereabouts_.unresolved(report.membership),
+                                           .keys = link_.key_statuses()})});
   }
 
   void report() const {

@@ -19,6 +19,7 @@ struct Host {
   StatusBoard& board;
   int stop_fd = -1;         // Readable once the process has been told to stop.
   uint64_t generation = 0;  // The machine's, from before the proof was read.
+  bool keeps_no_proof = false;
   uint64_t rejoins = 0;
   mutable bool dismissed = false;  // By admin::Dismiss.
 };

@@ -39,7 +39,7 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
                 config::tag_of(host.options.keys.sale)},
                host.options.cluster.settings,
                {link_, host.whereabouts, log_, machine_, machine_, *this,
-                forged_steps(host.options.keys), &spill_},
+                forged_steps(host.whereabouts), &spill_},
                std::move(recovered.recovery), os::since_boot()),
       operator_handler_(host, link_, machine_, replica_, set_aside_) {
   link_.set_peers(replica_.report().addresses);
@@ -137,6 +137,7 @@ void Life::serve(bool may_strand) {
       publish_status();
       operator_handler_.tidy(now);
       if (operator_handler_.is_over(now)) return;
+      link_.set_keys(host_.whereabouts.keys());
       link_.follow(host_.whereabouts.binding());
       data.fd = link_.socket(Link::Port::kData).fd();
       control.fd = link_.socket(Link::Port::kControl).fd();
@@ -229,6 +230,7 @@ void Life::publish_status() {
 void Life::log_problems(const admin::Status& status) {
   std::vector<std::string> problems = status.unresolved;
   if (!status.file_problem.empty()) problems.push_back(status.file_problem);
+  if (!status.key_problem.empty()) problems.push_back(status.key_problem);
   for (const std::string& problem : problems) {
     if (std::ranges::count(problems_, problem) == 0) spdlog::warn("{}", problem);
   }

@@ -44,6 +44,7 @@ Link::Link(const Options& options, Binding binding)
       control_(open_endpoint(options, control_of(local_), kControlBufferBytes)),
       deep_buffer_(data_.socket().receive_buffer_bytes() >= kAdvisedBufferBytes) {
   data_.socket().time_arrivals();
+  control_.socket().time_arrivals();
   follow(binding);
 }
 
@@ -79,6 +80,23 @@ void Link::flush(bool leading) {
 
 void Link::start_salting() {
   for (net::Endpoint* endpoint : {&data_, &control_}) endpoint->start_salting(group_);
+}
+
+void Link::set_keys(const config::Keys& keys) {
+  for (net::Endpoint* endpoint : {&data_, &control_}) endpoint->set_keys(keys);
+}
+
+std::vector<admin::KeyStatus> Link::key_statuses() const {
+  std::vector<admin::KeyStatus> statuses;
+  for (const KeyKind kind : config::kSealingKeys) {
+    const auto [in_use, second, is_next] = data_.key_use().fingerprints(kind);
+    const auto [when, from] =
+        std::ranges::max(data_.key_use().second_heard(kind), control_.key_use().second_heard(kind),
+                         {}, &net::KeyUse::Heard::when);
+    statuses.push_back(
+        {in_use, second, is_next, static_cast<uint64_t>((net::now() - when) / 1ms), from});
+  }
+  return statuses;
 }
 
 bool Link::receive(Port port, Handler handle) {
@@ -145,6 +163,7 @@ void Link::listen_on(uint32_t ip) {
     net::Socket control(control_of(home), kControlBufferBytes, &control_.socket());
     overflow_offset_ = overflows();
     data.time_arrivals();
+    control.time_arrivals();
     data_.socket() = std::move(data);
     control_.socket() = std::move(control);
     data_.sources() = control_.sources() = {};

@@ -30,6 +30,7 @@ class Link final : public Network {
   void flush(bool leading);
   // As in net::Endpoint.
   void start_salting();
+  void set_keys(const config::Keys& keys);
   // Takes a bounded batch. Returns whether more may be waiting.
   bool receive(Port port, Handler handle);
   // Forgets what came while nobody was reading.
@@ -50,6 +51,7 @@ class Link final : public Network {
   [[nodiscard]] Run run() const { return data_.run(); }
   // Fills in the counts of bytes and datagrams.
   void count(admin::HostCounters& counters) const;
+  [[nodiscard]] std::vector<admin::KeyStatus> key_statuses() const;
 
  private:
   net::Endpoint open_endpoint(const Options& options, Address local, size_t buffer_bytes);

@@ -13,7 +13,7 @@ void LoadWatch::follow_file() {
   cluster.groups = whereabouts_.groups();
   if (admin_ && admin_->cluster().groups == cluster.groups) return;
   leaders_.resize(cluster.groups.size());
-  admin_ = std::make_unique<admin::Client>(std::move(cluster), options_.keys);
+  admin_ = std::make_unique<admin::Client>(std::move(cluster), whereabouts_.keys());
 }
 
 balance::Loads LoadWatch::look() {

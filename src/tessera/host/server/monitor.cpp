@@ -1,9 +1,13 @@
 #include "tessera/host/server/monitor.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <fstream>
 
 #include "tessera/host/admin/names.h"
 #include "tessera/host/config/address.h"
+#include "tessera/host/config/text_file.h"
 #include "tessera/host/net/poll.h"
 #include "tessera/host/server/pulse.h"
 
@@ -30,6 +34,8 @@ constexpr std::array<Unit, 4> kUnits{{{"_unix_ms", "_timestamp_seconds", 1e3},
                                       {"_us", "_seconds", 1e6},
                                       {"_per_s", "_per_second", 1}}};
 
+constexpr const char* kBackupNote = "last-backup";
+
 http::Response plain(unsigned status, std::string text) {
   return {status, "text/plain; charset=utf-8", std::move(text)};
 }
@@ -40,6 +46,7 @@ class Monitor final : public http::Handler {
       : labels_(fmt::format(R"(group="{}",replica="{}")", options.group, options.replica)),
         build_labels_(fmt::format(R"(,version="{}",commit="{}")", options.build.version,
                                   options.build.commit)),
+        options_(options),
         board_(board),
         pulse_(std::move(pulse)) {}
 
@@ -74,6 +81,8 @@ class Monitor final : public http::Handler {
 
     std::string text = metric({"ready", "It votes, is caught up, and hears a leader", ready});
     text += metric({"build_info", "Its labels name the build", 1}, build_labels_);
+    text += metric({"group_replicas", "The size of its group", options_.group_size()});
+    text += disk_metrics();
     if (posting) {
       const bool leads = posting->status.report.role == Role::kLeader;
       text += metric({"is_leader", "It leads its group", leads});
@@ -93,6 +102,20 @@ class Monitor final : public http::Handler {
   [[nodiscard]] std::string metric(const admin::Figure& figure,
                                    std::string_view more_labels = {}) const {
     return lines(figure, figure.name, fmt::to_string(figure.value), more_labels);
+  }
+
+  [[nodiscard]] std::string disk_metrics() const {
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(options_.data_folder, error);
+    if (error) return {};
+    std::string text =
+        metric({"disk_free_bytes", "What is left on its data's file system", space.available}) +
+        metric({"disk_size_bytes", "The size of that file system", space.capacity});
+    if (options_.group != 0) return text;
+    UnixMs time = 0;
+    std::ifstream(options_.data_folder / kBackupNote) >> time;
+    return text +
+           metric({"last_backup_unix_ms", "When the last verified backup began, or 0", time});
   }
 
   // Empty if its unit needs no change.
@@ -141,6 +164,7 @@ class Monitor final : public http::Handler {
 
   std::string labels_;
   std::string build_labels_;
+  const Options& options_;
   const StatusBoard& board_;
   std::shared_ptr<const Pulse> pulse_;  // For the times when nothing is posted.
 };
@@ -160,6 +184,16 @@ void StatusBoard::clear() {
 std::optional<StatusBoard::Posting> StatusBoard::read() const {
   const std::lock_guard lock(mutex_);
   return posting_;
+}
+
+void note_backup(const std::filesystem::path& data_folder, UnixMs time) {
+  try {
+    const std::filesystem::path file = data_folder / kBackupNote;
+    if (!exists(file)) config::create_text(file, "", 0600);
+    config::replace_text(file, fmt::format("{}\n", time));
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot note the backup's time: {}", error.what());
+  }
 }
 
 std::unique_ptr<http::Server> start_monitor(const Options& options, const StatusBoard& board) {

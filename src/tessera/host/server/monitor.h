@@ -27,6 +27,9 @@ class StatusBoard {
   std::optional<Posting> posting_;
 };
 
+// Keeps the time for the metrics, also through a restart. A failure is only logged.
+void note_backup(const std::filesystem::path& data_folder, UnixMs time);
+
 // Null if `options.http` is absent. Throws std::runtime_error if the port is in use.
 std::unique_ptr<http::Server> start_monitor(const Options& options, const StatusBoard& board);
 

@@ -15,9 +15,10 @@ namespace {
 
 constexpr Duration kOrderTimeout = 1s;
 
-client::Options client_options(const Options& options) {
+client::Options client_options(const Host& host) {
+  const Options& options = host.options;
   return {.cluster = options.cluster,
-          .keys = options.keys,
+          .keys = host.whereabouts.keys(),
           .role = KeyKind::kOperator,
           .cluster_file = options.cluster_file,
           .own_group = options.group};
@@ -30,11 +31,11 @@ Uid seal_of(const config::Keys& keys) {
 class HostPorts final : public moves::MoverPorts {
  public:
   HostPorts(const Host& host, ThreadedMachine& machine, net::Mailbox& mailbox)
-      : host_(host), machine_(machine), mailbox_(mailbox), seal_(seal_of(host.options.keys)) {}
+      : host_(host), machine_(machine), mailbox_(mailbox) {}
 
   // Most movers never send anything.
   client::EmbeddedClient& client() {
-    if (!client_) client_ = std::make_unique<client::EmbeddedClient>(client_options(host_.options));
+    if (!client_) client_ = std::make_unique<client::EmbeddedClient>(client_options(host_));
     return *client_;
   }
   [[nodiscard]] int fd() const { return client_ ? client_->fd() : -1; }
@@ -42,7 +43,7 @@ class HostPorts final : public moves::MoverPorts {
 
   void send(GroupId group, api::MoveStep step, Duration timeout,
             std::function<void(std::optional<api::StepTaken>)> done) override {
-    step.seal = seal_;
+    step.seal = seal_of(host_.whereabouts.keys());
     client().submit(
         {.event = api::group_scope(group), .command = std::move(step), .timeout = timeout},
         [this, done = std::move(done)](client::Reply&& reply) {
@@ -72,15 +73,22 @@ class HostPorts final : public moves::MoverPorts {
   const Host& host_;
   ThreadedMachine& machine_;
   net::Mailbox& mailbox_;
-  Uid seal_;
   std::unique_ptr<client::EmbeddedClient> client_;
 };
 
 }  // namespace
 
-Screen forged_steps(const config::Keys& keys) {
-  return [pass = moves::pass_of(keys.service_secret()), seal = seal_of(keys)](
-             const Request& request) { return moves::is_forged(request, pass, seal); };
+Screen forged_steps(const Whereabouts& whereabouts) {
+  return [&whereabouts,
+          pass = moves::pass_of(whereabouts.keys().service_secret())](const Request& request) {
+    if (!moves::Custody::is_step(request)) return false;
+    const config::Keys keys = whereabouts.keys();
+    const auto lacks = [&](const config::Secret& key) {
+      return moves::is_forged(request, pass, moves::seal_of(key));
+    };
+    const auto& second = keys.second[config::place_of(KeyKind::kReplica)];
+    return lacks(keys.replica.value_or(config::Secret{})) && (!second || lacks(second->secret));
+  };
 }
 
 void Moving::stop() {
@@ -150,7 +158,7 @@ void Moving::run_balancer(const std::stop_token& stop) {
   }
   const Settings& settings = host_.options.cluster.settings;
   balance::Balancer balancer({settings.balance, settings.balance_above_per_s});
-  client::EmbeddedClient client(client_options(host_.options));
+  client::EmbeddedClient client(client_options(host_));
   LoadWatch watch(host_.options, host_.whereabouts);
   while (leading_ && !stop.stop_requested()) {
     const Instant next = net::now() + balance::Balancer::kPeriod;

@@ -11,7 +11,7 @@
 namespace tessera::server {
 
 // Picks the steps that no replica has made.
-Screen forged_steps(const config::Keys& keys);
+Screen forged_steps(const Whereabouts& whereabouts);
 
 class Moving {
  public:

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "tessera/host/config/address.h"
+#include "tessera/host/server/sales_tally.h"
 #include "tessera/tickets/moves/custody.h"
 
 namespace tessera::server {
@@ -40,6 +41,8 @@ admin::Answered<admin::Done> done_unless(bool refused, const char* why) {
 struct OperatorHandler::Gauge {
   std::mutex mutex;
   api::GroupLoad load;
+  admin::Sales sales;
+  SalesTally tally;  // The apply thread's alone.
   std::atomic<bool> backup = false;
   std::atomic<bool> asked = false;
 };
@@ -63,7 +66,9 @@ void OperatorHandler::tidy(Instant now) {
   machine_.visit(
       [gauge = gauge_, shed = replica_.report().counters.requests_shed](moves::Custody& custody) {
         api::GroupLoad load = custody.load(net::now(), shed);
+        const admin::Sales sales = gauge->tally.step(custody.holdings().tenants);
         const std::lock_guard lock(gauge->mutex);
+        gauge->sales = sales;
         gauge->load = std::move(load);
         gauge->backup = custody.has_backup();
         gauge->asked = false;
@@ -86,12 +91,16 @@ admin::Status OperatorHandler::status() const {
                        .build = host_.options.build,
                        .datagram_bytes = static_cast<uint32_t>(link_.datagram_bytes()),
                        .file_problem = host_.whereabouts.file_problem()};
+  status.keys = link_.key_statuses();
+  status.key_problem = host_.whereabouts.key_problem();
   status.damage = replica_.damage();
   status.replica_key = config::tag_of(host_.options.keys.replica);
+  status.keeps_no_proof = host_.keeps_no_proof;
   status.set_aside = set_aside_.status();
   status.unresolved = host_.whereabouts.unresolved(status.report.membership);
   const std::lock_guard lock(gauge_->mutex);
   status.load = gauge_->load;
+  status.sales = gauge_->sales;
   return status;
 }
 
@@ -201,6 +210,12 @@ void OperatorHandler::handle(const admin::Pledge& request, const Respond<admin::
   if (host_.directory.divergence())
     return respond({.error = "it has diverged, and changes no file"});
   replica_.pledge(request.format);
+  respond({.value = admin::Done{}});
+}
+
+void OperatorHandler::handle(const admin::NoteBackup& request,
+                             const Respond<admin::NoteBackup>& respond) {
+  machine_.in_background(std::bind_front(note_backup, host_.options.data_folder, request.time));
   respond({.value = admin::Done{}});
 }
 

@@ -36,7 +36,7 @@ void open_link(std::optional<Link>& link, const Options& options, Whereabouts& w
                int stop_fd) {
   const Binding binding = whereabouts.await_binding(stop_fd);
   try {
-    link.emplace(options, binding);
+    link.emplace(options, binding).set_keys(whereabouts.keys());
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::address_not_available) throw;
     throw std::runtime_error(
@@ -98,14 +98,15 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   storage::DirectoryOptions wanted = directory_options(options);
   wanted.find_history = [&] { return find_history(options, whereabouts, *link, stop_fd); };
   wanted.memory = memory_if_any(options);
-  if (const auto problem = wanted.memory ? why_the_proof_will_not_last(options) : std::nullopt) {
-    spdlog::warn("{}", *problem);
-  }
+  const auto proof_problem = wanted.memory ? why_the_proof_will_not_last(options) : std::nullopt;
+  if (proof_problem) spdlog::warn("{}", *proof_problem);
   storage::DataDirectory directory(disk, wanted);
   record_marks_folder(options.data_folder, wanted.marks_folder);
   note_folders(wanted);
   spdlog::info("its mark is in {}", wanted.marks_folder.string());
   Host host{options, whereabouts, disk, directory, board, stop_fd, generation};
+  host.keeps_no_proof =
+      (!wanted.memory || proof_problem) && !options.cluster.settings.trust_unproven_disks;
   for (;;) {
     if (!directory.rejoin_reason().empty()) {
       ++host.rejoins;

@@ -36,6 +36,7 @@ Whereabouts::Whereabouts(const Options& options)
     port_was_taken_ = is_taken_on_any_address(options.port);
   }
   update_binding();
+  keys_.refresh();
   watcher_ = std::jthread(std::bind_front(&Whereabouts::watch, this));
 }
 
@@ -46,6 +47,7 @@ void Whereabouts::watch(const std::stop_token& stop) {
   std::condition_variable_any never;
   while (!never.wait_for(lock, stop, kWatchPeriod, [&] { return stop.stop_requested(); })) {
     atlas_.refresh();
+    if (keys_.refresh()) spdlog::info("it has taken its changed key files");
     update_binding();
   }
 }

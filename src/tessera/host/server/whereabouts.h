@@ -3,6 +3,7 @@
 #include <mutex>
 #include <thread>
 
+#include "tessera/host/config/key_watch.h"
 #include "tessera/host/net/atlas.h"
 #include "tessera/host/server/binding.h"
 #include "tessera/host/server/server.h"
@@ -13,8 +14,8 @@ namespace tessera::server {
 // The process was told to stop while it waited to start.
 struct StoppedWaiting : std::exception {};
 
-// Where this replica and its peers are. A thread of its own watches the cluster file and this
-// machine's addresses, so that the replica's thread waits for neither. Any thread may call it.
+// Where this replica and its peers are. A thread of its own watches the cluster file, the keys and
+// this machine's addresses, so that the replica's thread waits for none. Any thread may call it.
 class Whereabouts final : public Directory {
  public:
   // Waits a little for the group's names.
@@ -35,6 +36,8 @@ class Whereabouts final : public Directory {
   std::vector<std::string> unresolved(const Membership& membership);
   [[nodiscard]] std::vector<config::Group> groups() const;
   [[nodiscard]] std::string file_problem() const { return atlas_.file_problem(); }
+  [[nodiscard]] config::Keys keys() const { return keys_.keys(); }
+  [[nodiscard]] std::string key_problem() const { return keys_.problem(); }
 
  private:
   void watch(const std::stop_token& stop);
@@ -50,6 +53,7 @@ class Whereabouts final : public Directory {
   bool has_been_on_all_ = false;
   bool port_was_taken_ = false;  // At its start, by a neighbour whose name may not resolve.
   net::Atlas atlas_;
+  config::KeyWatch keys_{options_.keys};
   mutable std::mutex mutex_;  // Of `name_` and `binding_`, which only the watcher changes.
   std::optional<Binding> binding_;
   Instant report_at_{};

@@ -50,7 +50,15 @@ std::string_view name_of(const Command& command) {
                                                                   "renew_for_backup",
                                                                   "claim_group",
                                                                   "note_groups",
-                                                                  "write_off_group"});
+                                                                  "write_off_group",
+                                                                  "hold_package",
+                                                                  "change_order",
+                                                                  "cancel_event",
+                                                                  "add_consumer",
+                                                                  "drop_consumer",
+                                                                  "list_consumers",
+                                                                  "read_feed",
+                                                                  "acknowledge"});
   static_assert(kNames.size() == std::variant_size_v<Command>);
   return kNames[command.index()];
 }

@@ -8,6 +8,7 @@
 #include "tessera/base/codec.h"
 #include "tessera/replication/wire/request.h"
 #include "tessera/tickets/api/manifest.h"
+#include "tessera/tickets/api/order_feed.h"
 #include "tessera/tickets/api/placement.h"
 
 namespace tessera::api {
@@ -21,6 +22,8 @@ struct HoldSeats {
   SeatRuns seats;
   Standing standing;
   std::string channel;  // All its places come from there. Empty: the general sale.
+  // For an exchange: this order's places don't count against the buyer's limits meanwhile.
+  OrderRef replaces;
 };
 
 // Gives Held.
@@ -33,6 +36,7 @@ struct HoldBest {
   bool allow_split = false;
   Standing standing;
   std::string channel;
+  OrderRef replaces;
 };
 
 // Gives Held.
@@ -41,6 +45,34 @@ struct HoldStanding {
   BuyerId buyer = 0;
   Standing standing;
   std::string channel;
+  OrderRef replaces;
+};
+
+// As in HoldBest.
+struct Best {
+  uint16_t count = 0;
+  std::optional<uint16_t> section;
+  std::optional<uint16_t> tier;
+  bool allow_split = false;
+};
+
+// What a package is to hold in one date, by that date's own numbers.
+struct Wish {
+  using Growable = void;
+  EventId event = 0;
+  SeatRuns seats;
+  std::optional<Best> best;  // In place of `seats`.
+  Standing standing;
+  std::string channel;
+};
+
+// To a series: one hold, with one deadline, over several of its dates. Extend, Release, Purchase
+// and Refund then go to the series too. Gives Held, or PartRefused.
+struct HoldPackage {
+  BuyerId buyer = 0;
+  std::vector<Wish> parts;
+  // The best seats that are free on all of those dates. The parts then ask for no seats.
+  std::optional<Best> same_seats;
 };
 
 // Asks for a deadline `for_ms` after the request's log time. Gives Extended.
@@ -63,10 +95,26 @@ struct Purchase {
 
 // Gives Refunded.
 struct Refund {
+  static constexpr size_t kFirstFields = 2;
   OrderId order = 0;
   // Absent: all of it. Its standing count is the total to have been refunded, earlier refunds
   // included, so that a repeat frees nothing more.
   std::optional<Places> part;
+  std::string channel;  // The seats that it frees join this one.
+};
+
+// Does any of three things at once. The request's payload and the reference go to the order that
+// the hold becomes, or without a hold to that of the passed tickets. Gives OrderChanged.
+struct ChangeOrder {
+  static constexpr size_t kFirstFields = 8;
+  OrderId order = 0;
+  Places give_up;              // These are refunded.
+  std::optional<HoldId> hold;  // Of the order's buyer. It is bought.
+  EventId hold_event = 0;      // If that is another date of the series.
+  Places pass;                 // These go to the buyer `to`, who may be the same.
+  std::optional<BuyerId> to;
+  std::string reference;
+  std::string channel;  // As in Refund.
 };
 
 // ---- Reads ----
@@ -83,9 +131,11 @@ struct ReadManifest {
   static constexpr size_t kFirstFields = 0;
   std::optional<Revision> known;  // If it is still the newest, the result has no bytes.
   bool needs_origins = false;     // So it is invalid before kOriginFormat.
+  // An archived date answers too, if its series had held a package by then, and is still live.
+  bool even_archived = false;
 };
 
-// Gives HoldInfo while the hold is live, and Purchased once it is an order.
+// Gives HoldInfo while the hold is live, or Held for a package, and Purchased once it is an order.
 struct ReadHold {
   HoldId hold;
 };
@@ -115,7 +165,7 @@ struct ReadChanges {
 
 // The second step of creation, sent to the ID that ReserveEvent gave. Gives Status::kOk.
 struct CreateEvent {
-  Bytes packed_manifest;  // From pack().
+  Bytes packed_manifest;  // From pack(). A series has only terms and decimals.
 };
 
 // Gives Status::kOk, or Covered if it has areas or pools or even_taken.
@@ -138,6 +188,10 @@ struct Unblock {
 };
 struct Pause {};
 struct Resume {};
+// For good, and in one step: releases the event's holds, with any package that has a part there,
+// refunds all its orders, and refuses new holds. A series is cancelled date by date. Gives
+// Refunded.
+struct CancelEvent {};
 // Deletes the event, once nothing more can be sold and the operator has seen every order as it is
 // now. Gives Status::kOk.
 struct Archive {
@@ -149,6 +203,9 @@ struct Archive {
   // The catalogue lists the event, so it is archived even if it was never created. Only for
   // archive_event to set, since the ID can never be used afterwards.
   bool listed = false;
+  // They must have acknowledged all its records, even with `force`. A client's archive_event takes
+  // them from the catalogue. Absent: those that have acknowledged any.
+  std::optional<std::vector<Consumer>> consumers;
 };
 
 // Gives OrderPage.
@@ -209,12 +266,14 @@ struct AddSeats {
 // Puts places in a channel, and makes it if it is new. Those that are held or sold come back to it.
 // Gives Covered.
 struct SetAside {
+  static constexpr size_t kFirstFields = 6;
   std::string channel;
   SeatRuns seats;                  // Also from other channels.
   std::vector<Area> areas;         // Only their seats that are in no channel.
   std::vector<Share> standing;     // The channel's new total in each of these pools.
   std::optional<UnixMs> opens_at;  // As in Channel.
   std::optional<UnixMs> closes_at;
+  bool allow_empty = false;  // Makes a new one even without places, for refunds to fill.
 };
 
 // Gives the channel's seats among these to the general sale. With none named it gives all its
@@ -245,6 +304,8 @@ struct ReserveEvent {
   // The sender has just found `group` open, so no other caller's AvoidGroups refuses it. It is no
   // part of the request's content.
   bool found_open = false;
+  bool is_series = false;
+  EventId series = 0;  // Of which it is to be a date. It then goes where that is.
 };
 // The first log format that takes ReserveEvent::found_open.
 constexpr uint8_t kFoundOpenFormat = 5;
@@ -281,14 +342,14 @@ struct ListEvents {
 };
 
 // The order is the encoding, so new ones go last.
-using Command =
-    std::variant<HoldSeats, HoldBest, HoldStanding, Extend, Release, Purchase, Refund,
-                 ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder,
-                 ReadBuyer, ReadChanges, CreateEvent, Block, Unblock, Pause, Resume, Archive,
-                 ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, FindEvent, ListEvents, Amend,
-                 AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry, MoveEvent, PinEvent,
-                 ReadPlacement, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups,
-                 MoveStep, RenewForBackup, ClaimGroup, NoteGroups, WriteOffGroup>;
+using Command = std::variant<
+    HoldSeats, HoldBest, HoldStanding, Extend, Release, Purchase, Refund, ReadAvailability,
+    ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder, ReadBuyer, ReadChanges, CreateEvent,
+    Block, Unblock, Pause, Resume, Archive, ExportOrders, ReadBlocks, ReserveEvent, RetireEvent,
+    FindEvent, ListEvents, Amend, AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry,
+    MoveEvent, PinEvent, ReadPlacement, Locate, ReadGroup, SetGroupState, KeepForBackup,
+    AvoidGroups, MoveStep, RenewForBackup, ClaimGroup, NoteGroups, WriteOffGroup, HoldPackage,
+    ChangeOrder, CancelEvent, AddConsumer, DropConsumer, ListConsumers, ReadFeed, Acknowledge>;
 
 template <class T, class... Set>
 concept OneOf = (std::same_as<T, Set> || ...);
@@ -296,7 +357,9 @@ concept OneOf = (std::same_as<T, Set> || ...);
 template <class T>
 concept ReadCommand = OneOf<T, ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder,
                             FindOrder, ReadBuyer, ReadChanges, ExportOrders, ReadBlocks, FindEvent,
-                            ListEvents, ReadPlacement, Locate, ReadGroup>;
+                            ListEvents, ReadPlacement, Locate, ReadGroup, ListConsumers, ReadFeed>;
+template <class T>
+concept FeedCommand = OneOf<T, AddConsumer, DropConsumer, ListConsumers, ReadFeed, Acknowledge>;
 template <class T>
 concept GroupCommand = OneOf<T, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups,
                              MoveStep, RenewForBackup, ClaimGroup, NoteGroups, WriteOffGroup>;
@@ -304,17 +367,18 @@ concept GroupCommand = OneOf<T, Locate, ReadGroup, SetGroupState, KeepForBackup,
 template <class T>
 concept PlacementCommand = GroupCommand<T> || OneOf<T, MoveEvent, PinEvent, ReadPlacement>;
 template <class T>
-concept OperatorCommand = (PlacementCommand<T> && !std::same_as<T, Locate>) ||
-                          OneOf<T, CreateEvent, Block, Unblock, Pause, Resume, Archive,
+concept OperatorCommand = (PlacementCommand<T> && !std::same_as<T, Locate>) || FeedCommand<T> ||
+                          OneOf<T, CancelEvent, CreateEvent, Block, Unblock, Pause, Resume, Archive,
                                 ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, Amend,
                                 AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry>;
 template <class T>
-concept CatalogueCommand = OneOf<T, ReserveEvent, RetireEvent, AmendEntry, FindEvent, ListEvents>;
+concept CatalogueCommand = OneOf<T, ReserveEvent, RetireEvent, AmendEntry, FindEvent, ListEvents,
+                                 AddConsumer, DropConsumer, ListConsumers>;
 
 template <class T>
-constexpr RequestKind kKindOf = ReadCommand<T>              ? RequestKind::kRead
-                                : std::same_as<T, Purchase> ? RequestKind::kKeptPayload
-                                                            : RequestKind::kWrite;
+constexpr RequestKind kKindOf = ReadCommand<T>                    ? RequestKind::kRead
+                                : OneOf<T, Purchase, ChangeOrder> ? RequestKind::kKeptPayload
+                                                                  : RequestKind::kWrite;
 
 // The kind that the request must have.
 inline RequestKind kind_of(const Command& command) {
@@ -324,8 +388,9 @@ inline RequestKind kind_of(const Command& command) {
 inline bool is_urgent(const Command& command) {
   // A move relieves an overload.
   if (const auto* move = std::get_if<MoveStep>(&command)) return !move->can_wait;
-  return std::holds_alternative<Purchase>(command) || std::holds_alternative<MoveEvent>(command) ||
-         std::holds_alternative<Locate>(command);
+  return std::holds_alternative<Purchase>(command) ||
+         std::holds_alternative<ChangeOrder>(command) ||
+         std::holds_alternative<MoveEvent>(command) || std::holds_alternative<Locate>(command);
 }
 inline bool is_operator_only(const Command& command) {
   return std::visit([]<class T>(const T&) { return OperatorCommand<T>; }, command);

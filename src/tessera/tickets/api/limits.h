@@ -58,6 +58,10 @@ constexpr size_t kMaxNames = 100;
 
 // Seats and standing together.
 constexpr uint32_t kMaxPlacesPerHold = 256;
+// Dates in one package, each with up to that many places.
+constexpr size_t kMaxPartsPerPackage = 128;
+// With those that exchanges have added.
+constexpr size_t kMaxOrdersPerPackage = 256;
 // The search keeps one bit for each length of free stretch, and must tell a party plus two apart.
 constexpr uint32_t kMaxParty = 62;
 

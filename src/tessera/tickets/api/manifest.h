@@ -105,9 +105,15 @@ Reading reading_of(Digest digest, ByteView packed);
 // Whether they are equal, or are what two releases make of one file.
 bool are_of_one_file(const Reading& one, const Reading& other);
 
+// What a series is created with.
+inline Manifest series_manifest(const Terms& terms, uint8_t decimals = kUsualDecimals) {
+  return {.terms = terms, .decimals = decimals};
+}
+
 // What is wrong with the manifest, one sentence each and at most 100. Empty if it is valid.
 std::vector<std::string> validate(const Manifest& manifest);
 std::vector<std::string> validate(const Terms& terms);
+std::vector<std::string> validate_series(const Manifest& manifest);
 // The same without the check on its packed size, which depends on the version of the compressor
 // and so must not decide anything on a replica. Nor does it ask for UTF-8.
 std::vector<std::string> validate_content(const Manifest& manifest);

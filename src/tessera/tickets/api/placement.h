@@ -7,6 +7,7 @@
 #include <string>
 
 #include "tessera/base/bytes.h"
+#include "tessera/tickets/api/series.h"
 #include "tessera/tickets/api/standstill.h"
 
 namespace tessera::api {

@@ -8,6 +8,7 @@
 
 #include "tessera/base/checksum.h"
 #include "tessera/base/codec.h"
+#include "tessera/tickets/api/order_feed.h"
 #include "tessera/tickets/api/past_prices.h"
 #include "tessera/tickets/api/placement.h"
 #include "tessera/tickets/api/status.h"
@@ -23,6 +24,14 @@ struct Conflict {
   bool operator==(const Conflict&) const = default;
 };
 
+// A refusal of a package, because of this date.
+struct PartRefused {
+  EventId event = 0;
+  Status status = Status::kInvalid;
+  Conflict conflict;  // For Status::kConflict.
+  bool operator==(const PartRefused&) const = default;
+};
+
 struct Held {
   static constexpr size_t kFirstFields = 4;
   HoldId hold;
@@ -30,6 +39,7 @@ struct Held {
   Money total = 0;
   uint64_t expires_in_ms = 0;  // Its earliest end is the answer's log time plus this.
   Revision revision = 0;       // The hold keeps its prices and hold times, and so does its order.
+  std::vector<Part> parts;     // Of a package, which has no `places` itself.
   bool operator==(const Held&) const = default;
 };
 
@@ -49,8 +59,20 @@ struct Purchased {
   static constexpr size_t kFirstFields = 2;
   OrderId order = 0;
   Money total = 0;
-  Refunded refunded;  // Since the hold was first bought. Never all of it.
+  Refunded refunded;        // Since the hold was first bought. Never all of it.
+  std::vector<Part> parts;  // Of a package.
   bool operator==(const Purchased&) const = default;
+};
+
+struct OrderChanged {
+  static constexpr size_t kFirstFields = 4;
+  Money charged = 0;   // For the hold's places.
+  Money repaid = 0;    // For those given up.
+  OrderRef taken;      // What the hold became, if there was one.
+  OrderId passed = 0;  // The other buyer's new order, or 0.
+  // To charge, or if it is negative to repay.
+  [[nodiscard]] int64_t difference() const { return static_cast<int64_t>(charged - repaid); }
+  bool operator==(const OrderChanged&) const = default;
 };
 
 // A refusal, with Status::kOrderRefunded.
@@ -67,7 +89,7 @@ struct Counts {
   bool operator==(const Counts&) const = default;
 };
 
-enum class SaleState : uint8_t { kOpen, kNotOpen, kClosed, kPaused };
+enum class SaleState : uint8_t { kOpen, kNotOpen, kClosed, kPaused, kCancelled };
 
 struct ChannelStock {
   std::string name;
@@ -124,21 +146,39 @@ struct HoldInfo {
   bool operator==(const HoldInfo&) const = default;
 };
 
+// How an order is related to others. That of a plain purchase is empty.
+struct Lineage {
+  using Growable = void;
+  OrderId package = 0;      // The series' order, of which it is a part.
+  std::vector<Part> parts;  // Of a package, which has their totals and no places itself.
+  OrderRef from;            // The order whose change made it.
+  bool received = false;    // Its tickets were passed on from there, so it is no new sale.
+  Places passed;            // Those of its places that it has passed on.
+  Money passed_total = 0;
+  bool operator==(const Lineage&) const = default;
+};
+
 struct Order {
   static constexpr size_t kFirstFields = 9;
+  using FlaggedTail = void;
   OrderId id = 0;
   BuyerId buyer = 0;
   std::string reference;
   UnixMs time = 0;
-  Places places;  // As sold. Refunds change neither this nor the total.
+  Places places;  // As sold. Neither this nor the total ever changes, but for a package's.
   Money total = 0;
   Places refunded;
   Money refunded_total = 0;
   Bytes payload;
   Revision revision = 0;
   bool payload_erased = false;
+  Lineage lineage;
   bool operator==(const Order&) const = default;
 };
+
+// Of the order's tickets. A place that changes hands gets a new order, so its version rises, also
+// across a restore.
+constexpr uint64_t version_of(OrderId order) { return order; }
 
 // Both lists are newest first, and cut at kMaxItemsPerPage.
 struct BuyerInfo {
@@ -256,17 +296,60 @@ struct EventEntry {
   bool operator==(const EventEntry&) const = default;
 };
 
-// Oldest first. An empty page is the end.
+// By ID, so each series is followed by its dates. An empty page is the end.
 struct EventPage {
   std::vector<EventEntry> events;
   bool operator==(const EventPage&) const = default;
+};
+
+enum class RecordKind : uint8_t {
+  kPurchased,
+  kRefunded,
+  kChanged,  // ChangeOrder has taken places from the order, or has made it.
+  // The event's records between `previous` and this one are void. If the event is kCatalogue, whole
+  // events may be gone.
+  kRestored,
+};
+
+// Of the feed of orders. Its event and ID name it for good, and it never changes.
+struct FeedRecord {
+  using Growable = void;
+  EventId event = 0;
+  RecordId id = 0;
+  RecordId previous = 0;  // In the same event, or 0.
+  RecordKind kind = RecordKind::kPurchased;
+  // A restore has neither of these.
+  UnixMs time = 0;
+  Order order;  // As it was just afterwards, without its payload.
+  bool operator==(const FeedRecord&) const = default;
+};
+
+// Each event's records are together, and ascend.
+struct FeedPage {
+  FeedReceipt receipt;
+  std::vector<FeedRecord> records;
+  std::vector<GroupId> unread_groups;  // They gave no page, so their records come later.
+  bool operator==(const FeedPage&) const = default;
+};
+
+struct ConsumerList {
+  std::vector<Consumer> consumers;
+  std::vector<GroupId> groups;  // Those that may have events.
+  bool operator==(const ConsumerList&) const = default;
+};
+
+// A refusal, with Status::kFeedUnread.
+struct FeedUnread {
+  std::string consumer;
+  bool operator==(const FeedUnread&) const = default;
 };
 
 // The order is the encoding, so new ones go last.
 using Result = std::variant<Status, Conflict, Held, Extended, Purchased, Refunded, Availability,
                             SeatMap, PackedManifest, HoldInfo, Order, BuyerInfo, OrderPage,
                             ChangePage, BlockPage, EventEntry, EventPage, OrderRefunded, Amended,
-                            Covered, Elsewhere, Located, Placement, GroupInfo, StepTaken, Unlisted>;
+                            Covered, Elsewhere, Located, Placement, GroupInfo, StepTaken, Unlisted,
+                            PartRefused, OrderChanged, FeedPage, ConsumerList, FeedUnread>;
 
 // The oldest revision whose manifest has all the labels and prices for it.
 Revision revision_of(const Result& result);
@@ -274,6 +357,8 @@ Revision revision_of(const Result& result);
 inline Status status_of(const Result& result) {
   if (const auto* status = std::get_if<Status>(&result)) return *status;
   if (std::holds_alternative<OrderRefunded>(result)) return Status::kOrderRefunded;
+  if (const auto* refused = std::get_if<PartRefused>(&result)) return refused->status;
+  if (std::holds_alternative<FeedUnread>(result)) return Status::kFeedUnread;
   if (std::holds_alternative<Unlisted>(result)) return Status::kMismatch;
   return std::holds_alternative<Conflict>(result) ? Status::kConflict : Status::kOk;
 }

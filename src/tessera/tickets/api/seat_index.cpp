@@ -1,6 +1,7 @@
 #include "tessera/tickets/api/seat_index.h"
 
 #include <algorithm>
+#include <charconv>
 #include <stdexcept>
 
 namespace tessera::api {
@@ -125,6 +126,11 @@ std::span<const SeatNumber> SeatIndex::seats_in(std::string_view section,
 
 std::optional<SeatNumber> SeatIndex::find(const SeatLabel& label) const {
   const std::span<const SeatNumber> seats = seats_in(label.section, label.row);
+  // Most rows count from 1, and each step of a search would miss the cache.
+  size_t place = 0;
+  std::from_chars(label.seat.begin(), label.seat.end(), place);
+  if (place - 1 < seats.size() && label_of(seats[place - 1]).seat == label.seat)
+    return seats[place - 1];
   const auto rank = [&](SeatNumber seat) { return rank_of(label_of(seat).seat); };
   const auto found = std::ranges::lower_bound(seats, rank_of(label.seat), {}, rank);
   if (found == seats.end() || rank(*found) != rank_of(label.seat)) return std::nullopt;

@@ -3,6 +3,7 @@
 
 #include "tessera/base/checksum.h"
 #include "tessera/base/codec.h"
+#include "tessera/tickets/api/result.h"
 
 namespace tessera::api {
 
@@ -13,11 +14,12 @@ class Seen {
  public:
   explicit Seen(uint64_t so_far = 0) : value_(so_far) {}
 
-  // `order` is an api::Order, or the inventory's own. Its prices follow from the rest.
-  void add(uint64_t id, const auto& order, bool erased, bool payload_shown) {
+  // The prices of its places follow from the rest.
+  void add(const Order& order, bool payload_shown) {
     buffer_.clear();
-    Writer(buffer_).put(id, order.buyer, order.reference, order.time, order.places, order.refunded,
-                        erased, payload_shown);
+    Writer(buffer_).put(order.id, order.buyer, order.reference, order.time, order.places,
+                        order.refunded, order.payload_erased, payload_shown);
+    if (order.lineage != Lineage{}) Writer(buffer_).put(order.lineage, order.refunded_total);
     value_ = checksum_of(buffer_, value_).value;
   }
   [[nodiscard]] uint64_t value() const { return value_; }

@@ -11,15 +11,12 @@
 namespace tessera::api {
 
 // A request's scope. The low 16 bits are the group where the event was created, and the rest counts
-// from 1.
+// from 1, or is as series.h says.
 using EventId = uint64_t;
 // The scope of the catalogue, which lives in group 0.
 constexpr EventId kCatalogue = 0;
 constexpr EventId event_id(uint64_t serial, GroupId group) { return serial << 16 | group; }
 constexpr uint64_t serial_of(EventId event) { return event >> 16; }
-// Whether a restored cluster gave the ID out: no catalogue holds so many events, and no restore
-// leaps over fewer.
-constexpr bool follows_restore(EventId event) { return serial_of(event) > UINT32_MAX; }
 constexpr GroupId group_of(EventId event) { return static_cast<GroupId>(event); }
 
 using BuyerId = uint64_t;
@@ -31,6 +28,13 @@ using SeatNumber = uint32_t;
 using Money = uint64_t;
 // Names a change of an event, and stands for all up to it. 0 is before the first.
 using Cursor = uint64_t;
+
+// An order in some event. In a command, event 0 stands for the command's own.
+struct OrderRef {
+  EventId event = 0;
+  OrderId order = 0;
+  bool operator==(const OrderRef&) const = default;
+};
 
 // Opaque, and cannot be guessed. Whoever has it can buy or release the hold.
 struct HoldId {
@@ -66,7 +70,7 @@ struct Places {
 using Revision = uint64_t;
 
 // By revision and then tier, for all revisions but the newest. If revisions have leapt, a last row
-// says where; past_prices.h reads that.
+// says where. An empty row repeats the one before. past_prices.h reads both.
 using PastPrices = std::vector<std::vector<Money>>;
 
 // A section, or one row of it, by name.

@@ -179,6 +179,15 @@ std::vector<std::string> validate(const Terms& terms) {
   return Validator({.terms = terms}).run_on_terms();
 }
 
+std::vector<std::string> validate_series(const Manifest& manifest) {
+  std::vector<std::string> problems = validate(manifest.terms);
+  if (manifest != series_manifest(manifest.terms, manifest.decimals))
+    problems.emplace_back("a series has only terms and decimals; its dates have the places");
+  if (manifest.decimals > kMaxDecimals)
+    problems.push_back(fmt::format("a currency has at most {} decimals", kMaxDecimals));
+  return problems;
+}
+
 std::vector<std::string> validate(const Manifest& manifest) {
   std::vector<std::string> problems = validate_content(manifest);
   if (!problems.empty()) return problems;

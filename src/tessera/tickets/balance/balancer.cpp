@@ -10,14 +10,26 @@ namespace {
 // long,
 constexpr double kHigh = 1.10;
 constexpr Duration kHighFor = 500ms;
-constexpr double kLow = 0.75;
+constexpr double kLow = 0.85;
 constexpr Duration kLowFor = 2s;
 // and then takes load off every group that is above this. The gap keeps it from flapping.
 constexpr double kEven = 1.015;
+// The levels were still on their way then, so it does that once more after this.
+constexpr Duration kSecondLookAfter = 2s;
+// Near the capacity even a little excess decides the longest waits. But moves leave about as much,
+// so this counts only while the balancer remembers no order, and while most groups have room.
+constexpr double kAbove = 1.035;
+constexpr Duration kAboveFor = 2s;
 // A move leaves its target at least this far below where its source was.
 constexpr double kMargin = 0.03;
 // Of its source's load. An event with less is not worth a move.
 constexpr double kLeastShare = 1e-4;
+
+// Demand that goes from one group to another leaves their sum as it was, and a stall does not. So
+// a reading is doubted by this many times the sum's swing, and is believed at once if that is calm.
+constexpr double kDoubtPerSwing = 2;
+// Past this, a group's report says too little of its events to be corrected.
+constexpr double kMostScale = 4;
 
 // A group that has just got a leader is still serving what waited for one.
 constexpr Duration kWarmUp = 2s;
@@ -63,12 +75,18 @@ struct Balancer::Site {
   double strain = 1;
   bool in_pool = false;  // It is open, and its figures can be trusted.
   double work = 0;
+  double scale = 1;    // Its level over its report. A stall distorts all its events' rates alike.
+  double largest = 0;  // The work of its busiest event, as reported.
   uint64_t events = 0;
   size_t leaving = 0;
   uint64_t leaving_bytes = 0;
   std::vector<const api::EventLoad*> movable;
 
+  [[nodiscard]] double work_for(const api::EventLoad& event) const {
+    return work_of(event.rate) * scale;
+  }
   [[nodiscard]] double load() const { return work * strain; }
+  [[nodiscard]] double least_load() const { return std::min(largest * scale, work) * strain; }
   [[nodiscard]] double shed_share() const {
     return static_cast<double>(report->shed_per_s) /
            static_cast<double>(report->rate.requests_per_s + 1);
@@ -90,8 +108,10 @@ class Balancer::Plan {
       site.work = work_of(report->rate);
       site.events = report->events;
       for (const api::EventLoad& event : report->hottest) {
-        if (!event.bound_for) at_rest.insert(event.event);
-        if (!event.bound_for && !event.pinned && !report->spare) site.movable.push_back(&event);
+        if (event.bound_for) continue;
+        at_rest.insert(event.event);
+        site.largest = std::max(site.largest, work_of(event.rate));
+        if (!event.pinned && !report->spare) site.movable.push_back(&event);
       }
     }
     for (Site& site : sites) {
@@ -105,14 +125,26 @@ class Balancer::Plan {
     }
   }
 
-  [[nodiscard]] double mean() const {
+  // What each group can be brought to. An event that is larger than this needs a group to itself,
+  // so both are left out. Groups that are then nearly idle are not worth evening out.
+  [[nodiscard]] double find_mean() const {
     double work = 0;
     double room = 0;
+    std::vector<const Site*> pool;
     for (const Site& site : sites) {
-      work += site.in_pool ? site.work : 0;
-      room += site.in_pool ? 1 / site.strain : 0;
+      if (!site.in_pool) continue;
+      work += site.work;
+      room += 1 / site.strain;
+      pool.push_back(&site);
     }
-    return room > 0 ? work / room : 0;
+    if (pool.empty()) return 0;
+    const double plain = work / room;
+    std::ranges::sort(pool, std::greater(), &Site::least_load);
+    for (; pool.size() > 1 && pool.front()->least_load() * room > work; pool.erase(pool.begin())) {
+      work -= pool.front()->least_load() / pool.front()->strain;
+      room -= 1 / pool.front()->strain;
+    }
+    return std::max(work / room, plain / 2);
   }
 
   // The least loaded of those that `suits`, or null. Those that have `failed` come last, in turn.
@@ -138,14 +170,16 @@ class Balancer::Plan {
 
   std::vector<Site> sites;
   std::vector<Order> orders;
+  double mean = 0;
 
  private:
   static void shift(const api::EventLoad& event, Site& from, Site* to) {
-    from.work -= work_of(event.rate);
+    from.work -= from.work_for(event);
     ++from.leaving;
     from.leaving_bytes += event.size_bytes;
     if (to == nullptr) return;
-    to->work += work_of(event.rate);
+    to->work += from.work_for(event);
+    to->largest = std::max(to->largest, work_of(event.rate));
     ++to->events;
   }
 };
@@ -159,6 +193,20 @@ void Balancer::observe(Instant now, const Loads& loads) {
     group.strain = std::max(group.strain - kStrainFadePerS * elapsed_s, 1.0);
   }
   std::erase_if(ordered_, [&](const auto& entry) { return now > entry.second.at + kRemembered; });
+}
+
+void Balancer::steady(Plan& plan) {
+  double total = 0;
+  for (const Site& site : plan.sites) total += site.work;
+  total_work_.follow(total);
+  for (Site& site : plan.sites) {
+    Level& level = groups_[site.id].work;
+    level.follow(site.work, kDoubtPerSwing * total_work_.swing());
+    if (site.work > 0)
+      site.scale = std::clamp(level.value() / site.work, 1 / kMostScale, kMostScale);
+    site.work = level.value();
+  }
+  plan.mean = plan.find_mean();
 }
 
 bool Balancer::rests(api::EventId event, Duration rest, int most_repeats, Instant now) const {
@@ -191,7 +239,7 @@ void Balancer::drain(Plan& plan, Instant now) {
 }
 
 bool Balancer::is_uneven(const Plan& plan, Instant now) {
-  const double mean = plan.mean();
+  const double mean = plan.mean;
   const auto any = [&](auto test) {
     return std::ranges::any_of(plan.sites,
                                [&](const auto& site) { return site.in_pool && test(site); });
@@ -199,15 +247,18 @@ bool Balancer::is_uneven(const Plan& plan, Instant now) {
   const bool busy = any(
       [&](const auto& site) { return site.report->rate.requests_per_s >= policy_.above_per_s; });
   // A copy loads its groups, and trouble that most of them share says nothing of any one.
-  const auto shedding = std::ranges::count_if(plan.sites, &Site::sheds);
-  const bool telling = 2 * shedding <= std::ssize(plan.sites) &&
-                       !any([](const auto& site) { return site.leaving > 0; });
-  bool uneven = std::exchange(unfinished_, false) && busy;
+  const bool full = 2 * std::ranges::count_if(plan.sites, &Site::sheds) > std::ssize(plan.sites);
+  const bool telling = !full && !any([](const auto& site) { return site.leaving > 0; });
+  bool uneven = false;
+  bool slightly = false;
   for (const Site& site : plan.sites) {
     Group& group = groups_[site.id];
     const bool counts = busy && site.in_pool;
-    const bool high = counts && site.load() > kHigh * mean;
+    const bool can_give = counts && site.load() > kEven * site.least_load();
+    const bool high = can_give && site.load() > kHigh * mean;
     uneven |= track(group.high_since, high, now) >= kHighFor;
+    const bool above = can_give && !full && ordered_.empty() && site.load() > kAbove * mean;
+    slightly |= track(group.above_since, above, now) >= kAboveFor;
     uneven |= track(group.low_since, counts && site.load() < kLow * mean, now) >= kLowFor;
     const bool strained = counts && telling && site.sheds() && !high &&
                           site.work * (1 - site.shed_share()) * kStrainStep < mean;
@@ -216,7 +267,10 @@ bool Balancer::is_uneven(const Plan& plan, Instant now) {
       group.strained_since = now;
     }
   }
-  return uneven;
+  const bool again = now >= second_look_;
+  if (uneven || again) second_look_ = uneven ? now + kSecondLookAfter : kNever;
+  const bool unfinished = std::exchange(unfinished_, false);
+  return uneven || slightly || (busy && (again || unfinished));
 }
 
 bool Balancer::may_move(const api::EventLoad& event, Instant now) const {
@@ -226,22 +280,24 @@ bool Balancer::may_move(const api::EventLoad& event, Instant now) const {
 
 std::optional<Balancer::Choice> Balancer::choose(Plan& plan, const Site& source, bool displacing,
                                                  Instant now) const {
-  const double mean = plan.mean();
+  const double mean = plan.mean;
   const auto excess = [&](double load) { return std::max(load - mean, 0.0); };
   std::optional<Choice> best;
   double best_gain_per_byte = 0;
   for (const api::EventLoad* event : source.movable) {
-    const double work = work_of(event->rate);
+    const double work = source.work_for(*event);
     if (work < kLeastShare * source.work || !may_move(*event, now)) continue;
     const std::span<const GroupId> failed = failed_targets(event->event, source.id);
+    // Whatever its load, a group that sheds would lose calls that this source answers.
     Site* target = plan.roomiest(failed, [&](const Site& site) {
-      return site.in_pool && site.load() <= mean && (failed.empty() || site.id != failed.back());
+      return site.in_pool && site.load() <= mean && (failed.empty() || site.id != failed.back()) &&
+             (source.sheds() || !site.sheds());
     });
     if (target == nullptr || target == &source) continue;
     double after = target->load() + work * target->strain;
     for (const api::EventLoad* other : target->movable) {
-      if (displacing && 2 * work_of(other->rate) < work && may_move(*other, now))
-        after -= work_of(other->rate) * target->strain;
+      if (displacing && 2 * target->work_for(*other) < work && may_move(*other, now))
+        after -= target->work_for(*other) * target->strain;
     }
     if (after > source.load() - kMargin * mean) continue;
     const double gain = excess(source.load()) - excess(source.load() - work * source.strain) -
@@ -257,7 +313,7 @@ std::optional<Balancer::Choice> Balancer::choose(Plan& plan, const Site& source,
 }
 
 bool Balancer::even_out(Plan& plan, Instant now) {
-  const double mean = plan.mean();
+  const double mean = plan.mean;
   std::vector<Site*> sources;
   for (Site& site : plan.sites) {
     if (site.in_pool) sources.push_back(&site);
@@ -281,12 +337,14 @@ bool Balancer::even_out(Plan& plan, Instant now) {
 std::vector<Order> Balancer::review(Instant now, const Loads& loads) {
   observe(now, loads);
   Plan plan(loads, groups_, now);
+  steady(plan);
   drain(plan, now);
   if (policy_.balances && is_uneven(plan, now)) {
     unfinished_ = even_out(plan, now);
     // The next reports may not show these orders yet.
-    for (Group& group : groups_) group.high_since = group.low_since = kNever;
+    for (Group& group : groups_) group.high_since = group.above_since = group.low_since = kNever;
   }
+  for (const Site& site : plan.sites) groups_[site.id].work.shift_to(site.work);
   for (const Order& order : plan.orders) {
     const auto [entry, is_new] = ordered_.try_emplace(order.event);
     Ordered& last = entry->second;

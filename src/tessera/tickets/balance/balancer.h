@@ -4,6 +4,7 @@
 #include <span>
 
 #include "tessera/tickets/api/load.h"
+#include "tessera/tickets/balance/level.h"
 
 namespace tessera::balance {
 
@@ -36,9 +37,11 @@ class Balancer {
 
  private:
   struct Group {
+    Level work;  // With the moves under way counted as made.
     Instant heard_since = kNever;
     Instant strained_since = kNever;
     Instant high_since = kNever;
+    Instant above_since = kNever;
     Instant low_since = kNever;
     double strain = 1;  // What its load counts for. It is above 1 if it has less room than others.
   };
@@ -56,6 +59,8 @@ class Balancer {
   };
 
   void observe(Instant now, const Loads& loads);
+  // Replaces each group's work, as it was reported, by its level.
+  void steady(Plan& plan);
   void drain(Plan& plan, Instant now);
   [[nodiscard]] bool is_uneven(const Plan& plan, Instant now);
   // Returns whether it has left moves for later.
@@ -71,8 +76,10 @@ class Balancer {
 
   Policy policy_;
   std::vector<Group> groups_;
+  Level total_work_;
   std::map<api::EventId, Ordered> ordered_;
   Instant reviewed_ = kNever;
+  Instant second_look_ = kNever;
   bool unfinished_ = false;
 };
 

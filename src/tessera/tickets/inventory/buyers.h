@@ -13,10 +13,12 @@ struct Buyer {
   Slot newest_hold = kNoSlot;
   OrderNumber newest_order = 0;
 
-  [[nodiscard]] bool has_nothing() const { return newest_hold == kNoSlot && newest_order == 0; }
+  [[nodiscard]] bool has_nothing() const {
+    return newest_hold == kNoSlot && (places | newest_order) == 0;
+  }
 };
 
-// The buyers who have a hold or an order in an event.
+// The buyers who have a hold or an order in an event, or places in a series.
 //
 // It probes linearly, and a buyer with nothing is an empty place. Unlike in Abseil's tables, a key
 // alone then tells which cache lines to prefetch, and buyers who leave cause no periodic rehash.
@@ -26,10 +28,25 @@ class Buyers {
   [[nodiscard]] const Buyer& get(api::BuyerId id) const { return table_[place_of(id)]; }
   // The buyer must be present.
   Buyer& at(api::BuyerId id) { return table_[place_of(id)]; }
-  // Adds the buyer if absent, who must be given a hold or an order before the next call.
+  // Adds the buyer if absent, who must be given something before the next call.
   Buyer& enter(api::BuyerId id);
   // For a buyer who has just been left with nothing.
   void remove(Buyer& buyer);
+
+  // In an order that differs between replicas.
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const Buyer& buyer : table_) {
+      if (!buyer.has_nothing()) visit(buyer);
+    }
+  }
+  // The same. It may change a buyer, who must be left with something.
+  template <class Visit>
+  void for_each(Visit visit) {
+    for (Buyer& buyer : table_) {
+      if (!buyer.has_nothing()) visit(buyer);
+    }
+  }
 
   void prefetch_place(api::BuyerId id) const {
     prefetch(&table_[home_of(id)], 2 * kCacheLineBytes);

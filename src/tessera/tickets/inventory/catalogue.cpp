@@ -38,18 +38,46 @@ void Catalogue::count(const Entry& entry, int times) {
   loads_[entry.group()].events += times;
 }
 
-void Catalogue::add(Entry entry) {
+Catalogue::Entry& Catalogue::add(Entry entry) {
   count(entry, 1);
-  by_name_[entry.name].push_back(entries_.size());
-  for (const std::string& name : entry.former_names) by_name_[name].push_back(entries_.size());
-  entries_.push_back(std::move(entry));
+  by_name_[entry.name].push_back(entry.event);
+  for (const std::string& name : entry.former_names) by_name_[name].push_back(entry.event);
+  const auto place = std::ranges::lower_bound(entries_, entry.event, {}, &Entry::event);
+  return *entries_.insert(place, std::move(entry));
+}
+
+api::EventEntry Catalogue::enter(Entry entry, const api::Origin& origin) {
+  if (origin != api::Origin{}) origins_[entry.event] = origin;
+  save(entry);
+  return add(std::move(entry)).shown();
+}
+
+api::EventId Catalogue::newest() const {
+  const auto end = std::ranges::lower_bound(entries_, api::kSeriesBit, {}, &Entry::event);
+  return end == entries_.begin() ? 0 : std::prev(end)->event;
+}
+
+uint64_t Catalogue::highest_serial() const {
+  if (entries_.empty()) return 0;
+  return api::serial_of(std::max(newest(), entries_.back().event & ~api::kSeriesBit));
+}
+
+std::span<Catalogue::Entry> Catalogue::with_dates(api::EventId event) {
+  const api::EventId last = api::is_series(event) ? api::date_id(event, UINT16_MAX) : event;
+  if (find(event) == nullptr) return {};
+  return {std::ranges::lower_bound(entries_, event, {}, &Entry::event),
+          std::ranges::upper_bound(entries_, last, {}, &Entry::event)};
 }
 
 const Catalogue::Entry* Catalogue::bearer_of(const std::string& name) const {
   const auto known = by_name_.find(name);
   if (known == by_name_.end()) return nullptr;
-  return &entries_[std::ranges::max(
-      known->second, {}, [&](size_t at) { return std::pair(!entries_[at].retired, at); })];
+  const auto entry_of = [&](api::EventId event) {
+    return &*std::ranges::lower_bound(entries_, event, {}, &Entry::event);
+  };
+  return entry_of(std::ranges::max(known->second, {}, [&](api::EventId event) {
+    return std::pair(!entry_of(event)->retired, event);
+  }));
 }
 
 Catalogue::Entry* Catalogue::find(api::EventId event) {
@@ -71,13 +99,14 @@ api::Origin Catalogue::origin_of(const Entry& entry) const {
 void Catalogue::save_groups() { store_.put(state::Key::global(kPlacingTable), encode(groups_)); }
 
 void Catalogue::note_home(api::EventId event, GroupId group, uint64_t epoch) {
-  Entry* entry = find(event);
-  if (entry == nullptr || entry->epoch >= epoch) return;
-  count(*entry, -1);
-  entry->moved_to = group == api::group_of(event) ? std::nullopt : std::optional(group);
-  entry->epoch = epoch;
-  count(*entry, 1);
-  save(*entry);
+  for (Entry& entry : with_dates(event)) {
+    if (entry.epoch >= epoch) continue;
+    count(entry, -1);
+    entry.moved_to = group == api::group_of(event) ? std::nullopt : std::optional(group);
+    entry.epoch = epoch;
+    count(entry, 1);
+    save(entry);
+  }
 }
 
 void Catalogue::avoid(const api::AvoidGroups& report, UnixMs now) {
@@ -172,7 +201,8 @@ void Catalogue::set_retired(api::EventId event, bool retired) {
 std::vector<api::EventId> Catalogue::created_in(GroupId group) const {
   std::vector<api::EventId> events;
   for (const Entry& entry : entries_) {
-    if (!entry.retired && api::group_of(entry.event) == group) events.push_back(entry.event);
+    if (!entry.retired && api::group_of(entry.event) == group && !api::is_date(entry.event))
+      events.push_back(entry.event);
   }
   return events;
 }
@@ -201,7 +231,8 @@ GroupId Catalogue::place(const api::ReserveEvent& command, UnixMs now) const {
 Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint64_t serial,
                           UnixMs now) {
   if (command.name.empty() || command.name.size() > api::kMaxNameBytes ||
-      command.group.value_or(0) >= command.group_count) {
+      command.group.value_or(0) >= command.group_count ||
+      (command.series != 0 && (command.is_series || !api::is_series(command.series)))) {
     return Status::kInvalid;
   }
   if (const Entry* known = bearer_of(command.name);
@@ -213,7 +244,10 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
                                ? api::are_of_one_file({entry.digest, origin_of(entry)},
                                                       {command.digest, command.origin})
                                : entry.manifest == command.manifest;
-    if (!is_repeat) return Status::kNameTaken;
+    const bool same_kind =
+        api::is_series(entry.event) == command.is_series &&
+        (api::is_date(entry.event) ? api::tenant_of(entry.event) : 0) == command.series;
+    if (!is_repeat || !same_kind) return Status::kNameTaken;
     const bool as_asked =
         (!command.group || *command.group == api::group_of(entry.event) ||
          *command.group == entry.group()) &&
@@ -221,23 +255,44 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
     if (!as_asked && !quirk::kAnyPlacingMatches.in(format)) return Status::kPlacedOtherwise;
     return entry.shown();
   }
+  Entry entry{.name = command.name,
+              .manifest = command.manifest,
+              .expected_demand = command.expected_demand,
+              .digest = command.digest};
+  if (command.series != 0) return reserve_date(std::move(entry), command, serial);
   if (command.group &&
       (command.found_open ? is_closed(*command.group) : !takes_events(*command.group, now)))
     return Status::kGroupClosed;
   const GroupId group = command.group ? *command.group : place(command, now);
-  add({.event = api::event_id(std::max(serial, api::serial_of(newest())) + 1, group),
-       .name = command.name,
-       .manifest = command.manifest,
-       .expected_demand = command.expected_demand,
-       .digest = command.digest});
-  if (command.origin != api::Origin{}) origins_[entries_.back().event] = command.origin;
-  save(entries_.back());
-  return entries_.back().shown();
+  entry.event = api::event_id(std::max(serial, api::serial_of(newest())) + 1, group);
+  if (command.is_series)
+    entry.event =
+        api::series_id(std::max(serial, highest_serial()) / api::kSerialsPerSeries + 1, group);
+  return enter(std::move(entry), command.origin);
+}
+
+Result Catalogue::reserve_date(Entry entry, const api::ReserveEvent& command, uint64_t serial) {
+  const std::span<const Entry> known = with_dates(command.series);
+  if (known.empty()) return Status::kUnknownEvent;
+  const Entry& series = known.front();
+  if (series.retired) return Status::kEventArchived;
+  if (command.group.value_or(series.group()) != series.group()) return Status::kPlacedOtherwise;
+  if (known.size() > api::kMaxDates) return Status::kTooMany;
+  // A restore may have lost dates. Their numbers are too short to leap by the clock, so the new
+  // ones lie above all that a cluster without a restore gives out, at a place drawn from its time.
+  constexpr uint64_t kStarts = UINT16_MAX - 2 * api::kMaxDates;
+  auto date = static_cast<api::DateNumber>(
+      1 + (serial == 0 ? 0 : api::kMaxDates + checksum_of(encode(serial)).value % kStarts));
+  while (find(api::date_id(command.series, date)) != nullptr) ++date;
+  entry.event = api::date_id(command.series, date);
+  entry.moved_to = series.moved_to;
+  entry.epoch = series.epoch;
+  return enter(std::move(entry), command.origin);
 }
 
 Result Catalogue::run(const api::RetireEvent& command) {
   if (find(command.event) == nullptr) return Status::kUnknownEvent;
-  set_retired(command.event, true);
+  for (const Entry& entry : with_dates(command.event)) set_retired(entry.event, true);
   return Status::kOk;
 }
 
@@ -253,7 +308,7 @@ Result Catalogue::run(const api::AmendEntry& command) {
     if (bearer != entry) {
       if (bearer != nullptr && !bearer->retired) return Status::kNameTaken;
       if (entry->former_names.size() + 1 == api::kMaxNames) return Status::kTooMany;
-      by_name_[*command.name].push_back(entry - entries_.data());
+      by_name_[*command.name].push_back(entry->event);
     }
     std::erase(entry->former_names, *command.name);
     entry->former_names.push_back(std::exchange(entry->name, *command.name));

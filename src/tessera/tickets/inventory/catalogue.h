@@ -60,7 +60,7 @@ class Catalogue {
     return moved_to(event) == group && group != api::group_of(event);
   }
   [[nodiscard]] bool has_retired() const { return std::ranges::any_of(entries_, &Entry::retired); }
-  // Those that are not retired, and whose IDs name the group.
+  // Those that are not retired, and whose IDs name the group. Dates are left to their series.
   [[nodiscard]] std::vector<api::EventId> created_in(GroupId group) const;
 
   // It looks at every entry, since a release that kept no count left only those.
@@ -84,8 +84,10 @@ class Catalogue {
   void reopen(GroupId group);
 
   [[nodiscard]] Checksum digest() const;
-  // 0 if there is none.
-  [[nodiscard]] api::EventId newest() const { return entries_.empty() ? 0 : entries_.back().event; }
+  // Of those in no series. 0 if there is none.
+  [[nodiscard]] api::EventId newest() const;
+  // The highest that an event or a series has taken up.
+  [[nodiscard]] uint64_t highest_serial() const;
 
  private:
   // As it is stored. Format 1 ends after `retired`.
@@ -137,7 +139,11 @@ class Catalogue {
   // The event that is not retired, or else the newest. Null if none has had the name.
   [[nodiscard]] const Entry* bearer_of(const std::string& name) const;
   Entry* find(api::EventId event);
-  void add(Entry entry);
+  // Its entry, and a series' dates' after it. Empty if there is none.
+  std::span<Entry> with_dates(api::EventId event);
+  api::Result reserve_date(Entry entry, const api::ReserveEvent& command, uint64_t serial);
+  Entry& add(Entry entry);
+  api::EventEntry enter(Entry entry, const api::Origin& origin);
   void save(const Entry& entry);
   [[nodiscard]] api::Origin origin_of(const Entry& entry) const;
 
@@ -145,7 +151,7 @@ class Catalogue {
   std::vector<Entry> entries_;  // In the order of their IDs.
   // Of those that stated one. Each is stored behind its entry.
   absl::flat_hash_map<api::EventId, api::Origin> origins_;
-  absl::flat_hash_map<std::string, std::vector<size_t>> by_name_;  // All that have had it.
+  absl::flat_hash_map<std::string, std::vector<api::EventId>> by_name_;  // All that have had it.
   std::vector<Load> loads_;  // By group. Those past the end have none.
   Groups groups_;
 };

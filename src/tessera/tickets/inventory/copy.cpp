@@ -45,6 +45,8 @@ std::optional<CopyUpdate> CopyMark::advance(Event& event, CopyStage stage) {
   if (stage == CopyStage::kBulk) {
     ranges.push_back({{kJournalTable}, {}});
   } else {
+    if (!began_) ranges.push_back({{kLeapsTable}, {kLeapsTable + 1}});
+    if (!event.bookmarks().empty()) ranges.push_back({{kBookmarksTable}, {kBookmarksTable + 1}});
     // A record may need the added places, and may erase a payload.
     if (event.additions() > additions_) ranges.push_back(after(kAdditionsTable, additions_));
     if (orders > orders_ && !TESSERA_PLANTED("late_payloads_left"))
@@ -57,10 +59,16 @@ std::optional<CopyUpdate> CopyMark::advance(Event& event, CopyStage stage) {
     update.time_to_load =
         1us * (event.state().layout().seat_count + 4 * event.state().image_weight()) / 10;
   }
+  began_ = true;
   cursor_ = cursor;
   orders_ = orders;
   additions_ = event.additions();
   return update;
+}
+
+KeyRange labels_range(api::EventId date) {
+  const uint64_t number = api::date_of(date);
+  return {suffix_of(kLabelsTable, number), suffix_of(kLabelsTable, number + 1)};
 }
 
 void erase_in_copy(state::Store& store, api::EventId event, ByteView suffix) {
@@ -75,6 +83,9 @@ void follow_copy(Event& event, ByteView suffix, ByteView value) {
     api::Manifest grown = event.manifest()();
     extend(grown, addition);
     event.grow(addition, grown);
+  } else if (suffix.front() == kBookmarksTable) {
+    Reader reader(value);
+    event.set_bookmarks(read_stored<std::vector<Bookmark>>(reader, "an event's bookmarks"));
   } else if (suffix.front() == kJournalTable) {
     api::Cursor cursor = event.journal().cursor();
     read_page(value, cursor, [&](UnixMs time, const record::Record& record) {

@@ -24,6 +24,12 @@ enum class CopyStage : uint8_t {
   kChanges,  // Any number of times: for follow_copy.
 };
 
+// The furthest that a copy can go on to.
+constexpr CopyStage stage_after(CopyStage stage) {
+  if (stage < CopyStage::kImage) return CopyStage::kImage;
+  return stage == CopyStage::kImage ? CopyStage::kLoad : CopyStage::kChanges;
+}
+
 // What brings a copy up to date.
 struct CopyUpdate {
   std::vector<Bytes> gone;       // Suffixes, for erase_in_copy.
@@ -38,9 +44,15 @@ class CopyMark {
   // are no longer all kept.
   std::optional<CopyUpdate> advance(Event& event, CopyStage stage);
 
+  // The same for an event that has yet to be created, up to kMore.
+  static CopyUpdate without_seats(CopyStage stage) {
+    return stage == CopyStage::kBulk ? CopyUpdate{.ranges = {{{kJournalTable}, {}}}} : CopyUpdate{};
+  }
+
  private:
   std::vector<Bytes> take_gone(const Event& event);
 
+  bool began_ = false;
   api::Cursor cursor_ = 0;
   OrderNumber orders_ = 0;
   uint64_t additions_ = 0;
@@ -48,6 +60,9 @@ class CopyMark {
   std::vector<api::Cursor> page_ends_;
   absl::btree_set<OrderNumber> erased_;
 };
+
+// Under its series: what is kept of an archived date.
+KeyRange labels_range(api::EventId date);
 
 void erase_in_copy(state::Store& store, api::EventId event, ByteView suffix);
 // Takes a key and a value into an event that was loaded from the copy.

@@ -3,6 +3,7 @@
 #include "tessera/compat/inventory/quirks.h"
 #include "tessera/tickets/api/seen.h"
 #include "tessera/tickets/compare/difference.h"
+#include "tessera/tickets/inventory/reads.h"
 #include "tessera/tickets/inventory/runs.h"
 #include "tessera/tickets/inventory/tables.h"
 
@@ -20,9 +21,8 @@ uint64_t seen_of(const Event& event, bool with_payloads) {
   const EventState& state = event.state();
   api::Seen seen;
   for (OrderNumber number = 1; number <= state.orders().count(); ++number) {
-    const Order& order = state.orders()[number];
-    seen.add(event.id_of(number), order, state.erased().contains(number),
-             with_payloads && order.payload_size > 0);
+    seen.add(describe_order(event, number),
+             with_payloads && state.orders()[number].payload_size > 0);
   }
   return seen.value();
 }
@@ -185,6 +185,7 @@ Result Correction::run(api::Pause& /*command*/) { return set_paused(true); }
 Result Correction::run(api::Resume& /*command*/) { return set_paused(false); }
 
 Result Correction::set_paused(bool paused) {
+  if (state_.cancelled()) return Status::kCancelled;
   if (state_.paused() != paused) event_.commit(now_, record::Paused{paused});
   return Status::kOk;
 }
@@ -215,7 +216,8 @@ Result Correction::run(api::Amend& command) {
 Result Correction::run(api::AddSeats& command) {
   const std::optional<api::Manifest> wanted =
       api::unpack(command.packed_manifest, api::kMaxManifestBytes);
-  if (!wanted || !validate_content(*wanted).empty() || command.listing > api::Listing::kOnlyNew)
+  if (!wanted || !validate_content(*wanted).empty() || command.listing > api::Listing::kOnlyNew ||
+      api::is_series(event_.id()))
     return Status::kInvalid;
   const api::SeatIndex present(event_.manifest()());
   api::Difference added =
@@ -271,7 +273,9 @@ Result Correction::run(api::SetAside& command) {
     return status;
   if (const Status status = select(pools); status != Status::kOk) return status;
   // So that a misspelt name makes no channel.
-  if (known == nullptr && command.seats.empty() && in_areas.empty() && pools.empty())
+  const bool needs_places =
+      known == nullptr && (!command.allow_empty || api::is_series(event_.id()));
+  if (needs_places && command.seats.empty() && in_areas.empty() && pools.empty())
     return Status::kUnknownChannel;
   if (known == nullptr && !quirk::kLookAlikeChannelIsMade.in(format_) &&
       state_.channels().has_one_like(command.channel))
@@ -291,7 +295,7 @@ Result Correction::run(api::SetAside& command) {
     covered.places += count;
     covered.taken += taken;
   }
-  if (known == nullptr && covered.places == 0 && !quirk::kEmptyChannelIsMade.in(format_))
+  if (needs_places && covered.places == 0 && !quirk::kEmptyChannelIsMade.in(format_))
     return Status::kUnknownChannel;
   rehome(added.seats, record::SetAside{state_.revision() + 1, old.id, added});
   return covered;

@@ -9,8 +9,6 @@ namespace {
 // both the share of the work that images take and the replay after a restart.
 constexpr uint64_t kChangesPerImageWeight = 6;
 constexpr uint64_t kChangesPerImageCheck = 512;
-// Enough for a typical hold or order, so that the buffer seldom has to move.
-constexpr size_t kImageBytesPerWeight = 64;
 
 }  // namespace
 
@@ -34,6 +32,7 @@ void Event::load(const state::View& view) {
     numbering_ = Numbering(read_stored<Leaps>(reader, "an event's leaps"));
     if (!reader.done())
       venue_->revision_numbering = Numbering(read_stored<Leaps>(reader, "an event's leaps"));
+    expect_intact(reader.done() || reader.get(venue_->edits_at_leaps), "an event's leaps");
   }
   // Places that are there before their time are in nobody's way, since a replay decides nothing.
   view.scan(state::Key::of_event(id_, kAdditionsTable), {},
@@ -41,6 +40,8 @@ void Event::load(const state::View& view) {
               venue_->additions.push_back(copy_of(added));
               return true;
             });
+  if (const std::optional<Bytes> saved = view.get(state::Key::of_event(id_, kBookmarksTable)))
+    expect_intact(Reader(*saved).get(venue_->bookmarks), "an event's bookmarks");
   if (!venue_->additions.empty())
     state_.grow(std::make_shared<const Layout>(manifest()(), ByteView()));
   const Bytes image = get_stored(view, state::Key::of_event(id_, kImageTable), "a lost image");
@@ -56,8 +57,7 @@ void Event::load(const state::View& view) {
 
 std::function<api::Manifest()> Event::manifest() const {
   return [layout = venue_->first_layout, additions = venue_->additions, revision = state_.newest(),
-          decimals = state_.decimals(),
-          channels = state_.channels().describe(state_.stock(), state_.layout().seat_count)] {
+          decimals = state_.decimals(), channels = state_.listed_channels()] {
     api::Manifest manifest = api::unpack(layout->packed).value_or(api::Manifest{});
     for (const Bytes& addition : additions) {
       Reader reader(addition);
@@ -118,7 +118,15 @@ void Event::show_withheld(UnixMs time, const api::Places& freed, ChannelId origi
 void Event::leap(UnixMs now, uint64_t offset) {
   numbering_.leap({state_.holds().issued(), state_.orders().count(), journal_.cursor()}, now,
                   offset);
+  if (const size_t edits = state_.edits().count(); edits > 0) {
+    venue_->edits_at_leaps.resize(numbering_.leaps().size() - 1);
+    venue_->edits_at_leaps.push_back(edits);
+  }
   save_leaps();
+  // A restore of an earlier moment may have made a consumer delete what it had acknowledged.
+  std::vector<Bookmark> rewound = bookmarks();
+  for (Bookmark& bookmark : rewound) bookmark.count = 0;
+  if (!rewound.empty()) set_bookmarks(std::move(rewound));
 }
 
 void Event::leap_revisions(UnixMs now) {
@@ -127,8 +135,14 @@ void Event::leap_revisions(UnixMs now) {
 }
 
 void Event::save_leaps() {
-  store_.put(state::Key::of_event(id_, kLeapsTable),
-             encode(numbering_.leaps(), revision_numbering().leaps()));
+  Bytes leaps = encode(numbering_.leaps(), revision_numbering().leaps());
+  if (!venue_->edits_at_leaps.empty()) Writer(leaps).put(venue_->edits_at_leaps);
+  store_.put(state::Key::of_event(id_, kLeapsTable), leaps);
+}
+
+void Event::set_bookmarks(std::vector<Bookmark> bookmarks) {
+  venue_->bookmarks = std::move(bookmarks);
+  store_.put(state::Key::of_event(id_, kBookmarksTable), encode(venue_->bookmarks));
 }
 
 Checksum Event::digest_of_seats() const {
@@ -141,9 +155,9 @@ Checksum Event::digest() const {
   // The stock follows from the image. It is here so that a wrong derivation shows.
   Bytes bytes = encode(digest_of_seats(), numbering_.leaps(), revision_numbering().leaps(),
                        venue_->additions);
-  Writer writer(bytes);
-  state_.write_image(writer);
-  return checksum_of(bytes);
+  if (!bookmarks().empty() || !venue_->edits_at_leaps.empty())
+    Writer(bytes).put(bookmarks(), venue_->edits_at_leaps);
+  return checksum_of(ImageDraft(state_, std::move(bytes)).finish());
 }
 
 void Event::move_holds(UnixMs from, UnixMs to, UnixMs now) {
@@ -173,17 +187,23 @@ void Event::consider_image() {
   next_image_check_ = journal_.cursor() + kChangesPerImageCheck;
   const uint64_t weight = state_.image_weight() + journal_.page_count();
   const uint64_t due = kChangesPerImageCheck + kChangesPerImageWeight * weight;
-  if (journal_.cursor() - image_cursor_ >= due) save_image();
+  if (!draft_ && journal_.cursor() - image_cursor_ >= due) begin_image();
+  if (draft_ && draft_->step()) finish_image();
+}
+
+void Event::begin_image() {
+  draft_ = std::make_unique<ImageDraft>(state_, journal_.index());
+  image_cursor_ = journal_.cursor();
+}
+
+void Event::finish_image() {
+  store_.put(state::Key::of_event(id_, kImageTable), std::exchange(draft_, nullptr)->finish());
+  journal_.cut(image_cursor_);
 }
 
 void Event::save_image() {
-  Bytes image;
-  image.reserve(state_.image_weight() * kImageBytesPerWeight);
-  Writer writer(image);
-  journal_.cut(writer);
-  state_.write_image(writer);
-  store_.put(state::Key::of_event(id_, kImageTable), image);
-  image_cursor_ = journal_.cursor();
+  begin_image();
+  finish_image();
 }
 
 }  // namespace tessera::inventory

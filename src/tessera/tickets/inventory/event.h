@@ -4,10 +4,17 @@
 #include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/inventory/event_state.h"
 #include "tessera/tickets/inventory/hold_cipher.h"
+#include "tessera/tickets/inventory/image_draft.h"
 #include "tessera/tickets/inventory/journal.h"
 #include "tessera/tickets/inventory/numbering.h"
 
 namespace tessera::inventory {
+
+// How many of an event's records in the feed of orders a consumer has acknowledged.
+struct Bookmark {
+  api::Consumer consumer;
+  uint64_t count = 0;
+};
 
 // An event's state, and its copy in the store: the manifest and what was added to it, an occasional
 // image, and the journal. Saving happens as the sale goes, so a checkpoint only has to flush the
@@ -60,9 +67,27 @@ class alignas(kCacheLineBytes) Event {
   }
   [[nodiscard]] api::Revision shown_revision() const { return shown_revision(state_.revision()); }
 
+  // For OrderFeed. Bookmarks are not in the journal, since everyone may read that.
+  [[nodiscard]] const std::vector<Bookmark>& bookmarks() const { return venue_->bookmarks; }
+  void set_bookmarks(std::vector<Bookmark> bookmarks);
+  [[nodiscard]] uint64_t edits_at_leap(size_t leap) const {
+    return leap < venue_->edits_at_leaps.size() ? venue_->edits_at_leaps[leap] : 0;
+  }
+
+  // As in EventState.
+  void join(Series& series) {
+    state_.join(series);
+    series.near[api::date_of(id_) % series.near.size()] = this;
+  }
+  void leave(Series& series) {
+    state_.leave_series();
+    std::ranges::replace(series.near, this, nullptr);
+  }
+
   // The only way to change the event's state.
   template <class Record>
   void commit(UnixMs time, const Record& record) {
+    if (draft_ && !draft_->make_way_for(record)) finish_image();
     state_.apply(time, record);
     journal_.append(time, record);
     if (journal_.cursor() >= next_image_check_) consider_image();
@@ -102,11 +127,14 @@ class alignas(kCacheLineBytes) Event {
  private:
   void show_withheld(UnixMs time, const api::Places& freed, ChannelId origin);
   void consider_image();
+  void begin_image();
+  void finish_image();
   void save_leaps();
 
   api::EventId id_;
   state::Store& store_;
-  api::Cursor image_cursor_ = 0;
+  std::unique_ptr<ImageDraft> draft_;
+  api::Cursor image_cursor_ = 0;  // The draft's, if there is one.
   api::Cursor next_image_check_ = 0;
   EventState state_;
   Journal journal_;
@@ -119,6 +147,8 @@ class alignas(kCacheLineBytes) Event {
     std::vector<Bytes> additions;  // Encoded.
     std::shared_ptr<Packing> packing;
     Numbering revision_numbering;
+    std::vector<uint64_t> edits_at_leaps;  // Empty while all are 0.
+    std::vector<Bookmark> bookmarks;
   };
   std::unique_ptr<Venue> venue_;
 };

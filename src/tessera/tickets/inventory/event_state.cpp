@@ -6,19 +6,8 @@
 #include "tessera/tickets/inventory/tables.h"
 
 namespace tessera::inventory {
-namespace {
 
 using api::SeatState;
-
-struct SavedHold {
-  HoldNumber hold = 0;
-  api::BuyerId buyer = 0;
-  api::Places places;
-  UnixMs first_deadline = 0;
-  uint64_t extended_ms = 0;
-};
-
-}  // namespace
 
 EventState::EventState(std::shared_ptr<const Layout> layout)
     : layout_(std::move(layout)), stock_(*layout_) {
@@ -62,6 +51,7 @@ void EventState::set_revisions(Revisions revisions) {
 
 void EventState::revise(const api::Terms& terms, std::vector<api::Money> prices) {
   Revision next{holds_.issued(), terms, std::move(prices)};
+  if (ties_) ties_->listed_channels.reset();
   if (revision_ == 0) seldom_->revisions = revisions();
   if (api::may_omit_prices(revision_, next.prices.size()) && &amendment_at(revision_) != newest_)
     seldom_->revisions.back().prices = std::vector<api::Money>();
@@ -70,11 +60,13 @@ void EventState::revise(const api::Terms& terms, std::vector<api::Money> prices)
 }
 
 api::SaleState EventState::sale_at(UnixMs time, UnixMs opens_at, UnixMs closes_at) const {
+  if (cancelled()) return api::SaleState::kCancelled;
   if (opens_at == 0) opens_at = newest_->terms.opens_at;
   if (closes_at == 0) closes_at = newest_->terms.closes_at;
   if (time < opens_at) return api::SaleState::kNotOpen;
   if (closes_at != 0 && time >= closes_at) return api::SaleState::kClosed;
-  return paused_ ? api::SaleState::kPaused : api::SaleState::kOpen;
+  const bool paused = paused_ || (series() != nullptr && series()->own->paused_);
+  return paused ? api::SaleState::kPaused : api::SaleState::kOpen;
 }
 
 Slot EventState::add_hold(const record::Held& held, UnixMs deadline) {
@@ -83,7 +75,7 @@ Slot EventState::add_hold(const record::Held& held, UnixMs deadline) {
     seldom_->channels.set_origin(held.hold, held.channel);
   const Slot slot = holds_.add(held.hold, deadline);
   Buyer& buyer = buyers_.enter(held.buyer);
-  buyer.places += count_of(held.places);
+  count(buyer, +1, held.places);
   Hold& hold = holds_[slot];
   hold.buyer = held.buyer;
   hold.places = held.places;
@@ -103,6 +95,8 @@ void EventState::end_hold(Slot slot, Fate fate, Buyer& buyer) {
   const Hold& hold = holds_[slot];
   if (hold.older != kNoSlot) holds_[hold.older].newer = hold.newer;
   (hold.newer == kNoSlot ? buyer.newest_hold : holds_[hold.newer].older) = hold.older;
+  if (ties_) [[unlikely]]
+    untie(hold.number, fate);
   holds_.end(slot, fate);
 }
 
@@ -112,7 +106,7 @@ void EventState::free_hold(Slot slot, Fate fate) {
   stock_.give_back(hold.places, origin, SeatState::kHeld);
   if (origin != kGeneralSale) seldom_->channels.forget_origin(hold.number);
   Buyer& buyer = buyers_.at(hold.buyer);
-  buyer.places -= count_of(hold.places);
+  count(buyer, -1, hold.places);
   end_hold(slot, fate, buyer);
   if (buyer.has_nothing()) buyers_.remove(buyer);
 }
@@ -130,7 +124,7 @@ void EventState::apply(UnixMs /*time*/, const record::Released& released) {
   Hold& hold = holds_[slot];
   if (released.places == hold.places) return free_hold(slot, Fate::kReleased);
   stock_.give_back(released.places, origin_of(hold.number), SeatState::kHeld);
-  buyers_.at(hold.buyer).places -= count_of(released.places);
+  count(buyers_.at(hold.buyer), -1, released.places);
   hold.places = without(hold.places, released.places);
 }
 
@@ -138,13 +132,9 @@ void EventState::apply(UnixMs /*time*/, const record::Expired& expired) {
   free_hold(live_slot(expired.hold), Fate::kExpired);
 }
 
-void EventState::apply(UnixMs time, const record::Sold& sold) {
-  const Slot slot = live_slot(sold.hold);
-  const api::BuyerId owner = holds_[slot].buyer;
-  stock_.sell(sold.places);
-  Buyer& buyer = buyers_.at(owner);
+void EventState::add_order(UnixMs time, const record::Sold& sold, Buyer& buyer) {
   buyer.newest_order = orders_.add({.hold = sold.hold,
-                                    .buyer = owner,
+                                    .buyer = buyer.id,
                                     .time = time,
                                     .places = sold.places,
                                     .reference = std::string(sold.reference),
@@ -152,14 +142,31 @@ void EventState::apply(UnixMs time, const record::Sold& sold) {
                                     .payload_size = sold.payload_size,
                                     .older = buyer.newest_order});
   TESSERA_CHECK(buyer.newest_order == sold.order);
+}
+
+void EventState::apply(UnixMs time, const record::Sold& sold) {
+  const Slot slot = live_slot(sold.hold);
+  stock_.sell(sold.places);
+  Buyer& buyer = buyers_.at(holds_[slot].buyer);
+  add_order(time, sold, buyer);
   end_hold(slot, Fate::kPurchased, buyer);
+}
+
+void EventState::note_edit(UnixMs time, OrderNumber number, api::RecordKind kind) {
+  const uint64_t step = orders_.count() + edits().count() + 1;
+  OrderEdit edit{number, kind, time, step, orders_[number].gone, lineage_of(number).passed};
+  if (const Package* package = package_of(orders_[number].hold)) {
+    edit.package_parts = package->parts.size();
+    edit.package_refunded = package->refunded.amount;
+  }
+  seldom_->edits.add(std::move(edit));
 }
 
 void EventState::apply(UnixMs /*time*/, const record::Refunded& refunded) {
   Order& order = orders_[refunded.order];
   stock_.give_back(refunded.places, origin_of(order.hold), SeatState::kSold);
-  buyers_.at(order.buyer).places -= count_of(refunded.places);
-  order.refunded = joined(std::move(order.refunded), refunded.places);
+  count(buyers_.at(order.buyer), -1, refunded.places);
+  order.gone = joined(std::move(order.gone), refunded.places);
 }
 
 void EventState::apply(UnixMs /*time*/, const record::Blocked& blocked) {
@@ -225,15 +232,7 @@ void EventState::apply(UnixMs /*time*/, const record::Erased& erased) {
   seldom_->erased.insert(erased.order);
 }
 
-void EventState::write_image(Writer& image) const {
-  image.put(paused_, holds_.issued(), holds_.fates(), holds_.live());
-  holds_.for_each([&](const Hold& hold) {
-    const UnixMs first = holds_.first_deadline(hold);
-    image.put(
-        SavedHold{hold.number, hold.buyer, hold.places, first, holds_.deadline(hold) - first});
-  });
-  image.put(orders_.count());
-  for (OrderNumber id = 1; id <= orders_.count(); ++id) image.put(orders_[id]);
+void EventState::write_image_end(Writer& image) const {
   image.put(seldom_->blocks.size());
   for (const auto& [first, block] : seldom_->blocks) image.put(block);
 
@@ -243,7 +242,12 @@ void EventState::write_image(Writer& image) const {
   image.put(seldom_->erased.size());
   for (const OrderNumber order : seldom_->erased) image.put(order);
   seldom_->channels.write_image(image, stock_, layout_->seat_count);
-  if (seldom_->decimals) image.put(seldom_->decimals);
+  const bool tied = ties_ && ties_->size() > 0;
+  const bool goes_on = tied || edits().count() > 0;
+  if (seldom_->decimals || goes_on) image.put(seldom_->decimals);
+  if (goes_on) image.put(edits().singles());
+  if (tied) ties_->write_image(image);
+  if (cancelled()) image.put(edits().cancellation());
 }
 
 void EventState::read_image(Reader& image) {
@@ -262,10 +266,10 @@ void EventState::read_image(Reader& image) {
     if (saved.extended_ms > 0) holds_.extend(slot, saved.first_deadline + saved.extended_ms);
   }
   for (Order& order : orders) {
-    const api::Places kept = without(order.places, order.refunded);
+    const api::Places kept = without(order.places, order.gone);
     stock_.take(kept, kGeneralSale, SeatState::kSold);
     Buyer& buyer = buyers_.enter(order.buyer);
-    buyer.places += count_of(kept);
+    count(buyer, +1, kept);
     buyer.newest_order = orders_.add(std::move(order));
   }
   for (const api::BlockedRun& block : blocks) apply(0, record::Blocked{block.seats, block.reason});
@@ -280,13 +284,18 @@ void EventState::read_image(Reader& image) {
   seldom_->erased.insert(erased.begin(), erased.end());
   seldom_->channels.read_image(image, stock_);
   expect_intact(image.done() || image.get(seldom_->decimals), "an event's image");
+  if (image.done()) return;
+  for (OrderEdit& edit : read_stored<std::vector<OrderEdit>>(image, "an event's image"))
+    seldom_->edits.add(std::move(edit));
+  if (!image.done()) ties().read_image(image);
+  if (cancelled()) seldom_->edits.end_with(read_stored<Cancellation>(image, "an event's image"));
 }
 
 size_t EventState::image_weight() const {
   constexpr size_t kFatesPerHold = 64;  // They take as many bytes as one live hold.
   constexpr size_t kSeatsPerHold = 16;  // Listing the channels' seats looks at every one.
-  return holds_.live() + orders_.count() + seldom_->blocks.size() +
-         holds_.issued() / kFatesPerHold + revision_ +
+  return holds_.live() + orders_.count() + edits().count() + seldom_->blocks.size() +
+         holds_.issued() / kFatesPerHold + revision_ + (ties_ ? ties_->size() : 0) +
          (seldom_->channels.by_name().empty() ? 0 : layout_->seat_count / kSeatsPerHold);
 }
 

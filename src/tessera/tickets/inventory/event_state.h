@@ -5,11 +5,21 @@
 #include "tessera/base/codec.h"
 #include "tessera/tickets/inventory/buyers.h"
 #include "tessera/tickets/inventory/channels.h"
+#include "tessera/tickets/inventory/order_edits.h"
 #include "tessera/tickets/inventory/orders.h"
 #include "tessera/tickets/inventory/record.h"
 #include "tessera/tickets/inventory/stock.h"
 
 namespace tessera::inventory {
+
+// A live hold in an image, which lists them in any order.
+struct SavedHold {
+  HoldNumber hold = 0;
+  api::BuyerId buyer = 0;
+  api::Places places;
+  UnixMs first_deadline = 0;
+  uint64_t extended_ms = 0;
+};
 
 // One event's state in memory. Only records change it, so a replay cannot differ from the sale.
 class EventState {
@@ -23,6 +33,7 @@ class EventState {
   [[nodiscard]] const Stock& stock() const { return stock_; }
   [[nodiscard]] const Holds& holds() const { return holds_; }
   [[nodiscard]] const Orders& orders() const { return orders_; }
+  [[nodiscard]] const OrderEdits& edits() const { return seldom_->edits; }
   [[nodiscard]] const Blocks& blocks() const { return seldom_->blocks; }
   [[nodiscard]] bool paused() const { return paused_; }
   [[nodiscard]] const Channels& channels() const { return seldom_->channels; }
@@ -38,6 +49,29 @@ class EventState {
   [[nodiscard]] api::SaleState sale_at(UnixMs time, UnixMs opens_at = 0,
                                        UnixMs closes_at = 0) const;
   [[nodiscard]] const Buyers& buyers() const { return buyers_; }
+  [[nodiscard]] bool passes_limit(api::BuyerId buyer, int64_t change) const {
+    const uint32_t limit = newest_->terms.max_per_buyer;
+    return limit != 0 && buyers_.get(buyer).places + change > limit;
+  }
+
+  // These, and the others for Ties, are in ties.cpp. The pointers are null for none.
+  [[nodiscard]] const Series* series() const {
+    return ties_ && ties_->series != nullptr && ties_->series->own != nullptr ? ties_->series
+                                                                              : nullptr;
+  }
+  [[nodiscard]] bool has_ties() const { return ties_ != nullptr; }
+  [[nodiscard]] bool cancelled() const { return ties_ && ties_->cancelled; }
+  // For the manifest.
+  [[nodiscard]] std::vector<api::Channel> listed_channels() const;
+  [[nodiscard]] bool passes_series_limit(api::BuyerId buyer, int64_t change) const;
+  [[nodiscard]] Bond bond_of(HoldNumber hold) const {
+    return ties_ ? ties_->bond_of(hold) : Bond::kNone;
+  }
+  [[nodiscard]] const Package* package_of(HoldNumber hold) const;
+  [[nodiscard]] const api::Lineage& lineage_of(OrderNumber order) const;
+  // Between the two, its buyers' places count in the series too.
+  void join(Series& series);
+  void leave_series();
 
   [[nodiscard]] const Revisions& revisions() const {
     return revision_ == 0 ? *seldom_->shared_revisions : seldom_->revisions;
@@ -80,10 +114,16 @@ class EventState {
   void apply(UnixMs time, const record::SetAside& set_aside);
   void apply(UnixMs time, const record::Opened& opened);
   void apply(UnixMs time, const record::Erased& erased);
+  void apply(UnixMs time, const record::HeldTied& tied);
+  void apply(UnixMs time, const record::SoldTied& tied);
+  void apply(UnixMs time, const record::Repacked& repacked);
+  void apply(UnixMs time, const record::RefundedTied& tied);
+  void apply(UnixMs time, const record::Passed& passed);
+  void apply(UnixMs time, const record::Cancelled& cancelled);  // In cancelling.cpp.
+  void apply(UnixMs /*time*/, const record::ShownRefund& /*shown*/) {}
 
-  // An image is the holds, orders, blocks, revisions and channels; the rest follows from them.
-  // Equal states give equal bytes.
-  void write_image(Writer& image) const;
+  // For ImageDraft: all that follows the holds and the orders.
+  void write_image_end(Writer& image) const;
   // Into a fresh state.
   void read_image(Reader& image);
   // About what an image costs, counted in holds.
@@ -91,9 +131,23 @@ class EventState {
 
  private:
   Slot add_hold(const record::Held& held, UnixMs deadline);
+  void add_order(UnixMs time, const record::Sold& sold, Buyer& buyer);
   [[nodiscard]] Slot live_slot(HoldNumber number) const;
   void end_hold(Slot slot, Fate fate, Buyer& buyer);
   void free_hold(Slot slot, Fate fate);
+  // The only way to change what counts against a buyer's limits.
+  void count(Buyer& buyer, int64_t change) {
+    buyer.places += change;
+    if (ties_ && ties_->series != nullptr) [[unlikely]]
+      ties_->series->count(buyer.id, change);
+  }
+  void count(Buyer& buyer, int sign, const api::Places& places) {
+    count(buyer, sign * static_cast<int64_t>(count_of(places)));
+  }
+  Ties& ties();
+  // Comes before each change of an order.
+  void note_edit(UnixMs time, OrderNumber number, api::RecordKind kind);
+  void untie(HoldNumber hold, Fate fate);
 
   // The last revision up to this one that has terms and prices of its own.
   [[nodiscard]] const Revision& amendment_at(api::Revision revision) const;
@@ -103,6 +157,7 @@ class EventState {
   bool paused_ = false;
   uint32_t revision_ = 0;
   const Revision* newest_ = nullptr;
+  std::unique_ptr<Ties> ties_;  // Null until it has any.
   std::shared_ptr<const Layout> layout_;
   Stock stock_;
   Buyers buyers_;
@@ -119,6 +174,7 @@ class EventState {
     // The layout's until then. Afterwards it is made when somebody asks for it.
     std::shared_ptr<const Revisions> shared_revisions;
     std::optional<uint8_t> decimals;
+    OrderEdits edits;
   };
   std::unique_ptr<Seldom> seldom_ = std::make_unique<Seldom>();
 };

@@ -117,6 +117,13 @@ std::optional<api::SeatNumber> FreeSeats::best(uint32_t count, Filter filter) co
   return std::nullopt;
 }
 
+std::optional<uint32_t> FreeSeats::first_room_for(uint32_t count, Filter filter) const {
+  std::optional<uint32_t> strip;
+  any_range(filter,
+            [&](Range range) { return (strip = next_strip(range, at_least(count))).has_value(); });
+  return strip;
+}
+
 api::SeatRuns FreeSeats::lowest(uint32_t count, Filter filter) const {
   api::SeatRuns seats;
   any_range(filter, [&](Range range) {

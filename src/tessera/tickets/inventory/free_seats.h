@@ -23,10 +23,14 @@ class FreeSeats {
   void flip(uint32_t strip, api::SeatRun piece);
 
   [[nodiscard]] uint32_t count() const { return count_; }
+  // Bit i: the strip's seat i is free.
+  [[nodiscard]] uint64_t bits(size_t strip) const { return free_[strip]; }
   // Whether any seat passes the filter, free or not.
   [[nodiscard]] bool has_seats(Filter filter) const;
   // The first seat of the best `count` that adjoin. `count` is from 1 to api::kMaxParty.
   [[nodiscard]] std::optional<api::SeatNumber> best(uint32_t count, Filter filter) const;
+  // The first strip in which so many adjoining seats begin.
+  [[nodiscard]] std::optional<uint32_t> first_room_for(uint32_t count, Filter filter) const;
   // The lowest-numbered free seats: `count` of them, or all if there are fewer.
   [[nodiscard]] api::SeatRuns lowest(uint32_t count, Filter filter) const;
 

@@ -9,10 +9,6 @@ Slot Holds::find(HoldNumber number) const {
   return found == extended_.end() ? kNoSlot : found->second.slot;
 }
 
-Fate Holds::fate_of(HoldNumber number) const {
-  return static_cast<Fate>(fates_[number / 4] >> (number % 4 * 2) & 3);
-}
-
 UnixMs Holds::first_deadline(const Hold& hold) const {
   if (extended_.empty()) return deadline(hold);
   const auto found = extended_.find(hold.number);
@@ -28,6 +24,12 @@ Slot Holds::next_due() const {
   const bool queued_first =
       queued != kNoSlot && std::pair(deadline(slots_[queued]), queue_start_) < extended;
   return queued_first ? queued : find(extended.second);
+}
+
+HoldNumber Holds::oldest_live() const {
+  HoldNumber oldest = queue_.empty() ? issued_ + 1 : queue_start_;
+  for (const auto& [number, extension] : extended_) oldest = std::min(oldest, number);
+  return oldest;
 }
 
 Slot Holds::add(HoldNumber number, UnixMs deadline) {
@@ -99,7 +101,7 @@ void Holds::end(Slot slot, Fate fate) {
     extended_.erase(hold.number);
     extended_due_.erase({hold.due, hold.number});
   }
-  fates_[hold.number / 4] |= static_cast<unsigned>(fate) << (hold.number % 4 * 2);
+  seal_fate(fates_, hold.number, fate);
   hold.older = std::exchange(first_free_, slot);
   --live_;
 }

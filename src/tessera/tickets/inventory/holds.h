@@ -36,6 +36,15 @@ struct alignas(kCacheLineBytes) Hold {
 
 enum class Fate : uint8_t { kLive, kExpired, kReleased, kPurchased };
 
+// Fates lie four to a byte, by the holds' numbers.
+inline Fate fate_in(ByteView fates, HoldNumber number) {
+  return static_cast<Fate>(fates[number / 4] >> (number % 4 * 2) & 3);
+}
+// For a live hold.
+inline void seal_fate(Bytes& fates, HoldNumber number, Fate fate) {
+  fates[number / 4] |= static_cast<unsigned>(fate) << (number % 4 * 2);
+}
+
 // An event's holds: a cache line for each live one, and two bits for each that has ended.
 //
 // Holds that were never extended fall due in the order of their numbers, so one queue serves both
@@ -57,12 +66,14 @@ class Holds {
   // kNoSlot unless the hold is live.
   [[nodiscard]] Slot find(HoldNumber number) const;
   // The number must have been issued.
-  [[nodiscard]] Fate fate_of(HoldNumber number) const;
+  [[nodiscard]] Fate fate_of(HoldNumber number) const { return fate_in(fates_, number); }
   [[nodiscard]] UnixMs deadline(const Hold& hold) const { return hold.due + shifted_ms_; }
   // A live hold's deadline before any extension.
   [[nodiscard]] UnixMs first_deadline(const Hold& hold) const;
   // The live hold with the earliest deadline, the oldest among equals, or kNoSlot.
   [[nodiscard]] Slot next_due() const;
+  // The next to be issued, if none is live.
+  [[nodiscard]] HoldNumber oldest_live() const;
 
   // Numbers ascend. The caller fills in the rest.
   Slot add(HoldNumber number, UnixMs deadline);
@@ -75,6 +86,16 @@ class Holds {
   [[nodiscard]] HoldNumber oldest_queued() const { return queue_start_; }
   void prefetch_add() const;
   void prefetch_find(HoldNumber number) const;
+  // Visits the slots of up to `count` holds at the queue's front. It gives up at a long gap.
+  template <class Visit>
+  void for_oldest(size_t count, Visit visit) const {
+    const size_t end = std::min(queue_.size(), 16 * count);
+    for (size_t at = 0; at < end && count > 0; ++at) {
+      if (queue_[at] == kNoSlot) continue;
+      visit(queue_[at]);
+      --count;
+    }
+  }
 
   // In the order of their numbers.
   template <class Visit>

@@ -54,14 +54,20 @@ void Journal::flush() {
   page_.clear();
 }
 
-void Journal::cut(Writer& index) {
+std::vector<api::Cursor>::const_iterator Journal::first_kept_at(api::Cursor cursor) const {
+  return std::ranges::partition_point(
+      page_ends_, [&](api::Cursor end) { return end + api::kFeedRetention <= cursor; });
+}
+
+Bytes Journal::index() {
   flush();
-  auto kept = page_ends_.begin();
-  for (; kept != page_ends_.end() && *kept + api::kFeedRetention <= cursor_; ++kept) {
-    store_.erase(pages_of(event_).add(*kept));
-  }
+  return encode(cursor_, std::vector(first_kept_at(cursor_), page_ends_.cend()));
+}
+
+void Journal::cut(api::Cursor cursor) {
+  const auto kept = first_kept_at(cursor);
+  for (auto end = page_ends_.cbegin(); end != kept; ++end) store_.erase(pages_of(event_).add(*end));
   page_ends_.erase(page_ends_.begin(), kept);
-  index.put(cursor_, page_ends_);
 }
 
 void Journal::restore(Reader& index) {

@@ -54,9 +54,10 @@ class Journal {
     prefetch(page_ends_.data() + page_ends_.size());
   }
 
-  // Flushes, erases the pages that the feed no longer promises, and writes the list of the others.
-  // The caller must store that with an image of the state at this cursor.
-  void cut(Writer& index);
+  // Flushes, and lists the pages that the feed still promises, for an image at this cursor.
+  [[nodiscard]] Bytes index();
+  // Erases the other pages, when the image at that cursor is stored.
+  void cut(api::Cursor cursor);
   // Reads such a list back.
   void restore(Reader& index);
   // Visits the stored records after the cursor, and moves to their end.
@@ -66,6 +67,8 @@ class Journal {
   // Some hundred records for each key, yet little to copy at a checkpoint. The rest of a buffer of
   // 4 KiB takes the last record.
   static constexpr size_t kPageBytes = 4 * kKiB - 256;
+
+  [[nodiscard]] std::vector<api::Cursor>::const_iterator first_kept_at(api::Cursor cursor) const;
 
   api::Cursor cursor_ = 0;
   UnixMs time_ = 0;

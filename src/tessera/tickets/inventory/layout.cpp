@@ -40,6 +40,10 @@ Layout::Layout(const api::Manifest& manifest, ByteView packed_manifest)
   for (const api::Tier& tier : manifest.tiers) first.prices.push_back(tier.price);
   revisions = std::make_shared<const Revisions>(1, std::move(first));
 
+  std::vector<std::string_view> tier_names;
+  for (const api::Tier& tier : manifest.tiers) tier_names.push_back(tier.name);
+  seating = digest_of(encode(manifest.sections, tier_names));
+
   absl::flat_hash_map<std::string_view, uint16_t> last_parts;
   for (const api::Section& section : manifest.sections) {
     const uint16_t number = parts.size();

@@ -79,6 +79,7 @@ struct Layout {
   bool is_plain = true;             // For quirk::kOnlyPlainManifests.
   std::optional<uint8_t> decimals;  // Unless they are assumed.
   Digest digest;
+  Digest seating;  // Equal if seats, sections and tiers have the same numbers and names.
   Bytes packed;
 };
 

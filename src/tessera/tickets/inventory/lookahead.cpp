@@ -3,6 +3,14 @@
 #include "tessera/base/prefetch.h"
 
 namespace tessera::inventory {
+namespace {
+
+void prefetch_buyer(const EventState& state, api::BuyerId buyer) {
+  state.buyers().prefetch_place(buyer);
+  if (const Series* series = state.series()) series->prefetch_buyer(buyer);
+}
+
+}  // namespace
 
 void Lookahead::add(const Event& event, api::EventId id, const api::Command& command) {
   prefetch(&event, sizeof event);
@@ -19,12 +27,54 @@ void Lookahead::add(const Event& event, api::EventId id, const api::Command& com
   } else if (const auto* purchase = std::get_if<api::Purchase>(&command)) {
     closings_.push_back({&event, 0, true, Orders::hash_of(purchase->reference)});
     holds_.push_back({id, purchase->hold.value});
+  } else if (const auto* package = std::get_if<api::HoldPackage>(&command)) {
+    if (api::is_series(id)) add_package(event, *package);
+  }
+}
+
+void Lookahead::add_package(const Event& series, const api::HoldPackage& package) {
+  for (const api::Wish& wish : package.parts) {
+    const Event* date = series.state().series()->near_to(api::date_of(wish.event));
+    const uint32_t party = wish.best && wish.best->count <= api::kMaxParty ? wish.best->count : 0;
+    if (date != nullptr)
+      openings_.push_back({.event = date, .buyer = package.buyer, .party = party});
+  }
+}
+
+void Lookahead::add_parts(const EventState& series, HoldNumber hold) {
+  const Package* package = series.package_of(hold);
+  if (package == nullptr) return;
+  for (const Package::Part& part : package->parts) {
+    const Event* date = series.series()->near_to(part.date);
+    if (date != nullptr)
+      closings_.push_back({date, date->numbering().number_of(Numbering::kHolds, part.hold)});
   }
 }
 
 void Lookahead::add_expiry(const Event& event) {
   prefetch(&event, sizeof event);
-  closings_.push_back({&event});
+  expiring_.push_back(&event);
+}
+
+void Lookahead::run_expiries(UnixMs now, size_t each) {
+  for (const Event* event : expiring_) {
+    const Holds& holds = event->state().holds();
+    holds.prefetch_find(holds.oldest_queued());
+    event->journal().prefetch_append();
+  }
+  for (const Event* event : expiring_) {
+    const Holds& holds = event->state().holds();
+    holds.for_oldest(each, [&](Slot slot) {
+      prefetch(&holds[slot]);
+      closings_.push_back({.event = event, .slot = slot});
+    });
+  }
+  for (const Closing& closing : closings_) {
+    const Holds& holds = closing.event->state().holds();
+    if (holds.deadline(holds[closing.slot]) <= now) finish(closing);
+  }
+  expiring_.clear();
+  closings_.clear();
 }
 
 void Lookahead::start(Opening& opening) {
@@ -34,16 +84,14 @@ void Lookahead::start(Opening& opening) {
     state.stock().prefetch_seat(*opening.seat);
   }
   if (opening.party > 0) opening.search = state.stock().free_seats().start_search(opening.party);
-  state.buyers().prefetch_place(opening.buyer);
+  prefetch_buyer(state, opening.buyer);
   state.holds().prefetch_add();
   opening.event->journal().prefetch_append();
 }
 
 void Lookahead::start(Closing& closing) {
   const EventState& state = closing.event->state();
-  closing.number = closing.number == 0
-                       ? state.holds().oldest_queued()
-                       : closing.event->numbering().count_of(Numbering::kHolds, closing.number);
+  closing.number = closing.event->numbering().count_of(Numbering::kHolds, closing.number);
   state.holds().prefetch_find(closing.number);
   if (closing.purchase) state.orders().prefetch_add(closing.number, closing.reference_hash);
   closing.event->journal().prefetch_append();
@@ -59,7 +107,7 @@ void Lookahead::finish(const Closing& closing) {
   if (closing.slot == kNoSlot) return;
   const EventState& state = closing.event->state();
   const Hold& hold = state.holds()[closing.slot];
-  state.buyers().prefetch_place(hold.buyer);
+  prefetch_buyer(state, hold.buyer);
   for (const Slot neighbour : {hold.older, hold.newer}) {
     if (neighbour != kNoSlot) prefetch(&state.holds()[neighbour]);
   }
@@ -81,7 +129,11 @@ void Lookahead::run() {
   cipher_.decipher(holds_);
   for (size_t i = 0; i < holds_.size(); ++i) closings_[i].number = holds_[i].value;
   holds_.clear();
-  for (Closing& closing : closings_) start(closing);
+  for (size_t i = 0; i < closings_.size(); ++i) {  // It may grow.
+    start(closings_[i]);
+    if (api::is_series(closings_[i].event->id())) [[unlikely]]
+      add_parts(closings_[i].event->state(), closings_[i].number);
+  }
   for (Opening& opening : openings_) start(opening);
   for (Closing& closing : closings_) fetch_hold(closing);
   search();

@@ -17,10 +17,11 @@ class Lookahead {
 
   // The event must live until run(). Its ID comes apart, since the event is not in cache yet.
   void add(const Event& event, api::EventId id, const api::Command& command);
-  // Not in the same run() as commands.
-  void add_expiry(const Event& event);
   // Follows the chains that were added, and forgets them.
   void run();
+  // The same for up to `each` holds of each event that are due. No commands may be waiting.
+  void add_expiry(const Event& event);
+  void run_expiries(UnixMs now, size_t each);
 
  private:
   // A request for a new hold.
@@ -34,12 +35,15 @@ class Lookahead {
   // The end of a hold.
   struct Closing {
     const Event* event = nullptr;
-    HoldNumber number = 0;  // 0: the next to expire.
+    HoldNumber number = 0;
     bool purchase = false;
     uint32_t reference_hash = 0;
     Slot slot = kNoSlot;
   };
 
+  void add_package(const Event& series, const api::HoldPackage& package);
+  // Of a package that is closing.
+  void add_parts(const EventState& series, HoldNumber hold);
   static void start(Opening& opening);
   static void start(Closing& closing);
   static void fetch_hold(Closing& closing);
@@ -50,6 +54,7 @@ class Lookahead {
   // Each holds at most one batch.
   std::vector<Opening> openings_;
   std::vector<Closing> closings_;
+  std::vector<const Event*> expiring_;
   std::vector<HoldCipher::Word> holds_;  // Those that the closings name.
 };
 

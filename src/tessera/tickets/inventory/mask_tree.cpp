@@ -1,5 +1,9 @@
 #include "tessera/tickets/inventory/mask_tree.h"
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 #include <algorithm>
 #include <bit>
 
@@ -18,9 +22,9 @@ MaskTree::MaskTree(uint32_t size) {
 }
 
 void MaskTree::set(uint32_t at, uint64_t mask) {
+  // It could stop at the first mask that stays the same, but no processor predicts where that is.
   for (const uint32_t start : level_starts_) {
     auto& masks = nodes_[start + at / kFanOut].masks;
-    if (masks[at % kFanOut] == mask) return;
     masks[at % kFanOut] = mask;
 #pragma GCC unroll 8
     for (const uint64_t sibling : masks) mask |= sibling;
@@ -31,10 +35,20 @@ void MaskTree::set(uint32_t at, uint64_t mask) {
 
 uint32_t MaskTree::matches(size_t level, uint32_t node, uint64_t wanted) const {
   const auto& masks = nodes_[level_starts_[level] + node].masks;
+#ifdef __SSE2__
+  const __m128i bits = _mm_set1_epi64x(static_cast<int64_t>(wanted));
+  const auto* pairs = reinterpret_cast<const __m128i*>(masks.data());
+  // Packing saturates, so it halves each mask's width and keeps whether it is zero.
+  const __m128i eight = _mm_packs_epi32(_mm_packs_epi32(pairs[0] & bits, pairs[1] & bits),
+                                        _mm_packs_epi32(pairs[2] & bits, pairs[3] & bits));
+  const __m128i zero = _mm_setzero_si128();
+  return _mm_movemask_epi8(_mm_cmpeq_epi8(_mm_packs_epi16(eight, zero), zero)) ^ UINT16_MAX;
+#else
   uint32_t found = 0;
 #pragma GCC unroll 8
   for (uint32_t i = kFanOut; i-- > 0;) found += found + uint32_t{(masks[i] & wanted) != 0};
   return found;
+#endif
 }
 
 uint32_t MaskTree::find(uint32_t begin, uint32_t end, uint64_t wanted) const {

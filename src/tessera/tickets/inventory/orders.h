@@ -11,11 +11,11 @@ namespace tessera::inventory {
 
 // All of an order but its payload, which stays in the store.
 struct Order {
-  HoldNumber hold = 0;
+  HoldNumber hold = 0;  // Tickets that are passed on keep theirs, and so their prices.
   api::BuyerId buyer = 0;
   UnixMs time = 0;
   api::Places places;
-  api::Places refunded;
+  api::Places gone;  // Refunded, or passed on.
   std::string reference;
   Checksum payload_checksum;  // Only of format 1. A later one could give away an erased payload.
   uint32_t payload_size = 0;

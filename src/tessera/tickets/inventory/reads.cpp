@@ -3,6 +3,7 @@
 #include "tessera/replication/wire/client_messages.h"
 #include "tessera/tickets/api/damaged_page.h"
 #include "tessera/tickets/api/seen.h"
+#include "tessera/tickets/inventory/runs.h"
 #include "tessera/tickets/inventory/writes.h"
 
 namespace tessera::inventory {
@@ -77,6 +78,10 @@ struct ToChange {
   Change operator()(const record::Paused& paused) const {
     return plain(paused.paused ? ChangeKind::kPaused : ChangeKind::kResumed);
   }
+  // Programs that follow the feed need know no new kind.
+  Change operator()(const record::Cancelled& /*cancelled*/) const {
+    return plain(ChangeKind::kPaused);
+  }
   Change operator()(const record::Rewound& rewound) const {
     Change change = plain(ChangeKind::kRewound);
     change.rewound_ms = rewound.ms;
@@ -91,6 +96,26 @@ struct ToChange {
     Change change = plain(ChangeKind::kErased);
     change.order = erased.order;
     return change;
+  }
+  Change operator()(const record::HeldTied& tied) const {
+    Change change = (*this)(tied.held);
+    change.deadline = time + tied.for_ms;
+    return change;
+  }
+  Change operator()(const record::SoldTied& tied) const { return (*this)(tied.sold); }
+  Change operator()(const record::Repacked& repacked) const {
+    return {.kind = repacked.added ? ChangeKind::kSold : ChangeKind::kRefunded,
+            .time = time,
+            .order = repacked.order};
+  }
+  Change operator()(const record::RefundedTied& tied) const {
+    return (*this)(record::Refunded{tied.order, tied.places, tied.revision});
+  }
+  Change operator()(const record::ShownRefund& shown) const {
+    return (*this)(record::Refunded{shown.order, shown.places, shown.revision});
+  }
+  Change operator()(const record::Passed& passed) const {
+    return {.kind = ChangeKind::kSold, .time = time, .order = passed.sold.order};
   }
   template <api::OneOf<record::Amended, record::SetAside, record::Opened> Record>
   Change operator()(const Record& amended) const {
@@ -161,12 +186,18 @@ void Read::run(const api::ReadSeatMap& command) const {
   reply_.now(map);
 }
 
+api::PastPrices past_prices_of(const Event& event) {
+  const EventState& state = event.state();
+  api::PastPrices prices;
+  for (api::Revision past = 0; past < state.revision(); ++past)
+    prices.push_back(state.revisions()[past].prices);
+  api::omit_repeats(prices, state.newest().prices.size());
+  api::note_leaps(prices, [&](size_t place) { return event.shown_revision(place); });
+  return prices;
+}
+
 void Read::run(const api::ReadManifest& command) const {
-  api::PackedManifest result;
-  for (api::Revision past = 0; past < state_.revision(); ++past)
-    result.past_prices.push_back(state_.revisions()[past].prices);
-  api::omit_repeats(result.past_prices, state_.newest().prices.size());
-  api::note_leaps(result.past_prices, [&](size_t place) { return event_.shown_revision(place); });
+  api::PackedManifest result{{}, past_prices_of(event_)};
   if (command.known == event_.shown_revision()) return reply_.now(result);
   if (state_.revision() == 0) return reply_.now(api::PackedManifest{event_.first_layout().packed});
   reply_.later([bare = std::move(result), packed = event_.packed_manifest()]() -> api::Result {
@@ -179,50 +210,77 @@ void Read::run(const api::ReadManifest& command) const {
 
 api::HoldInfo Read::describe_hold(Slot slot) const {
   const Hold& hold = state_.holds()[slot];
+  const Package* package = state_.package_of(hold.number);
   return {event_.id_of(hold.number, cipher_),
           hold.buyer,
           hold.places,
-          state_.price_of(hold.places, hold.number),
+          package != nullptr ? package->total() : state_.price_of(hold.places, hold.number),
           state_.holds().deadline(hold),
           event_.shown_revision(state_.revision_of(hold.number))};
+}
+
+api::Held Read::describe_package(Slot slot) const {
+  const api::HoldInfo info = describe_hold(slot);
+  api::Held held{info.hold, {}, info.total, info.deadline - reply_.stamp.time, info.revision};
+  for (const Package::Part& part : state_.package_of(state_.holds()[slot].number)->parts) {
+    const Event& date = *dates_(api::date_id(event_.id(), part.date));
+    const Holds& holds = date.state().holds();
+    held.parts.push_back({date.id(), part.total, 0, holds[holds.find(part.hold)].places,
+                          date.shown_revision(date.state().revision_of(part.hold))});
+  }
+  return held;
 }
 
 void Read::run(const api::ReadHold& command) const {
   const HoldNumber number = event_.hold_of(command.hold, cipher_);
   const Slot slot = state_.holds().find(number);
+  if (slot != kNoSlot && state_.package_of(number) != nullptr)
+    return reply_.now(describe_package(slot));
   if (slot != kNoSlot) return reply_.now(describe_hold(slot));
   const Status refusal = refusal_for(state_.holds(), number);
   if (refusal != Status::kAlreadyPurchased) return reply_.now(refusal);
   reply_.now(receipt_of(event_, state_.orders().of_hold(number)));
 }
 
-api::Order Read::describe_order(OrderNumber id) const {
-  const Order& order = state_.orders()[id];
-  return {.id = event_.id_of(id),
-          .buyer = order.buyer,
-          .reference = order.reference,
-          .time = order.time,
-          .places = order.places,
-          .total = state_.price_of(order.places, order.hold),
-          .refunded = order.refunded,
-          .refunded_total = state_.price_of(order.refunded, order.hold),
-          .revision = event_.shown_revision(state_.revision_of(order.hold)),
-          .payload_erased = state_.erased().contains(id)};
+api::Order describe_order(const Event& event, OrderNumber id) {
+  const EventState& state = event.state();
+  const api::Lineage& lineage = state.lineage_of(id);
+  const Order& order = state.orders()[id];
+  const api::Places refunded = without(order.gone, lineage.passed);
+  api::Order shown{.id = event.id_of(id),
+                   .buyer = order.buyer,
+                   .reference = order.reference,
+                   .time = order.time,
+                   .places = order.places,
+                   .total = state.price_of(order.places, order.hold),
+                   .refunded = refunded,
+                   .refunded_total = state.price_of(refunded, order.hold),
+                   .revision = event.shown_revision(state.revision_of(order.hold)),
+                   .payload_erased = state.erased().contains(id),
+                   .lineage = lineage};
+  shown.lineage.passed_total = state.price_of(lineage.passed, order.hold);
+  if (const Package* package = state.package_of(order.hold)) {
+    shown.total = package->total();
+    shown.refunded_total = package->refunded.amount;
+    shown.lineage.parts = package->shown_parts(event.id());
+  }
+  return shown;
 }
 
 void Read::read_order(OrderNumber id) const {
   if (id == 0) return reply_.now(Status::kUnknownOrder);
-  if (state_.orders()[id].payload_size == 0) return reply_.now(describe_order(id));
+  if (state_.orders()[id].payload_size == 0) return reply_.now(describe_order(event_, id));
   if (const auto payload = event_.store().recent_bulk(event_.id(), id)) {
-    api::Order order = describe_order(id);
+    api::Order order = describe_order(event_, id);
     order.payload = copy_of(*payload);
     return reply_.now(order);
   }
-  reply_.later([bare = describe_order(id), id, event = event_.id(), view = event_.store().view()] {
-    api::Order order = bare;
-    order.payload = fetch_payload(*view, event, id);
-    return order;
-  });
+  reply_.later(
+      [bare = describe_order(event_, id), id, event = event_.id(), view = event_.store().view()] {
+        api::Order order = bare;
+        order.payload = fetch_payload(*view, event, id);
+        return order;
+      });
 }
 
 void Read::run(const api::ReadOrder& command) const { read_order(event_.order_of(command.order)); }
@@ -234,9 +292,11 @@ void Read::run(const api::FindOrder& command) const {
 void Read::run(const api::ReadBuyer& command) const {
   const Buyer& buyer = state_.buyers().get(command.buyer);
   api::BuyerInfo info{buyer.places};
+  if (api::is_series(event_.id())) info.places = state_.series()->places_of(command.buyer);
   for (Slot slot = buyer.newest_hold; slot != kNoSlot && info.holds.size() < api::kMaxItemsPerPage;
        slot = state_.holds()[slot].older) {
-    info.holds.push_back(describe_hold(slot));
+    if (state_.bond_of(state_.holds()[slot].number) != Bond::kPart)
+      info.holds.push_back(describe_hold(slot));
   }
   for (OrderNumber id = buyer.newest_order; id != 0 && info.orders.size() < api::kMaxItemsPerPage;
        id = state_.orders()[id].older) {
@@ -296,8 +356,7 @@ void Read::run(const api::ExportOrders& command) const {
   for (uint64_t id = after + 1; id <= last; ++id) {
     const bool shows_payload = command.with_payloads && state_.orders()[id].payload_size > 0;
     if (shows_payload) to_fetch.push_back({bare.orders.size(), seen.value()});
-    const api::Order& order = bare.orders.emplace_back(describe_order(id));
-    seen.add(order.id, order, order.payload_erased, shows_payload);
+    seen.add(bare.orders.emplace_back(describe_order(event_, id)), shows_payload);
   }
   bare.seen = seen.value();
   if (to_fetch.empty()) return reply_.now(bare);

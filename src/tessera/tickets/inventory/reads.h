@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "tessera/replication/ports/service.h"
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/inventory/event.h"
@@ -34,11 +36,19 @@ struct Reply {
   }
 };
 
+// Without its payload.
+api::Order describe_order(const Event& event, OrderNumber id);
+
+api::PastPrices past_prices_of(const Event& event);
+
 // One read of one event. Each run() replies exactly once.
 class Read {
  public:
-  Read(const Event& event, const HoldCipher& cipher, const Reply& reply)
-      : event_(event), state_(event.state()), cipher_(cipher), reply_(reply) {}
+  // Finds a live date of the same series.
+  using Dates = absl::FunctionRef<const Event*(api::EventId)>;
+
+  Read(const Event& event, Dates dates, const HoldCipher& cipher, const Reply& reply)
+      : event_(event), state_(event.state()), dates_(dates), cipher_(cipher), reply_(reply) {}
 
   void run(const api::ReadAvailability& command) const;
   void run(const api::ReadSeatMap& command) const;
@@ -53,12 +63,12 @@ class Read {
 
  private:
   [[nodiscard]] api::HoldInfo describe_hold(Slot slot) const;
+  [[nodiscard]] api::Held describe_package(Slot slot) const;
   void read_order(OrderNumber id) const;
-  // Without its payload.
-  [[nodiscard]] api::Order describe_order(OrderNumber id) const;
 
   const Event& event_;
   const EventState& state_;
+  Dates dates_;
   const HoldCipher& cipher_;
   const Reply& reply_;
 };

@@ -7,6 +7,7 @@
 #include "tessera/base/checksum.h"
 #include "tessera/tickets/inventory/holds.h"
 #include "tessera/tickets/inventory/stock.h"
+#include "tessera/tickets/inventory/ties.h"
 
 namespace tessera::inventory::record {
 
@@ -44,6 +45,7 @@ struct Sold {
   Checksum payload_checksum;
 };
 
+// Only requests before format 4 write it. It has no record in the feed of orders.
 struct Refunded {
   static constexpr size_t kFirstFields = 2;
   OrderNumber order = 0;
@@ -125,9 +127,66 @@ struct Erased {
   OrderNumber order = 0;
 };
 
+// A hold with a time of its own, and more for its event's Ties.
+struct HeldTied {
+  using Growable = void;
+  Held held;
+  uint64_t for_ms = 0;
+  Bond bond = Bond::kNone;
+  std::optional<Package> package;
+};
+
+struct SoldTied {
+  using Growable = void;
+  Sold sold;
+  api::Lineage lineage;
+  std::vector<api::OrderId> part_orders;  // Of a package.
+};
+
+// In a series: what has happened to the parts of a package.
+struct Repacked {
+  using Growable = void;
+  OrderNumber order = 0;
+  api::Refunded refunded;
+  std::optional<Package::Part> added;  // By an exchange.
+  uint32_t added_places = 0;
+  bool by_change = false;
+};
+
+// As Refunded, from format 4 on.
+struct RefundedTied {
+  using Growable = void;
+  OrderNumber order = 0;
+  api::Places places;
+  api::Revision revision = 0;
+  ChannelId channel = kGeneralSale;  // The seats join it, unless it is the general sale.
+  bool by_change = false;
+};
+
+// Tickets leave one order for a new one, and stay sold.
+struct Passed {
+  using Growable = void;
+  OrderNumber from = 0;
+  api::BuyerId buyer = 0;
+  Sold sold;
+  api::Lineage lineage;
+  bool after_refund = false;  // By the same change, which is one edit of the old order.
+};
+
+// Ends the sale, and refunds every order. The releases follow, as records of their own.
+struct Cancelled {};
+
+// Only for the feed: one of the refunds that Cancelled has made.
+struct ShownRefund {
+  OrderNumber order = 0;
+  api::Places places;
+  api::Revision revision = 0;
+};
+
 // The order is the encoding. The views point into a command or a page.
 using Record =
     std::variant<Held, Extended, Released, Expired, Sold, Refunded, Blocked, Unblocked, Paused,
-                 Rewound, Shown, Reblocked, Amended, SetAside, Opened, Erased, Returned>;
+                 Rewound, Shown, Reblocked, Amended, SetAside, Opened, Erased, Returned, HeldTied,
+                 SoldTied, Repacked, RefundedTied, Passed, Cancelled, ShownRefund>;
 
 }  // namespace tessera::inventory::record

@@ -17,7 +17,7 @@ constexpr std::array kCountOf = {&Counts::free, &Counts::held, &Counts::sold, &C
 Stock::Stock(const Layout& layout)
     : layout_(&layout),
       free_(layout, true),
-      states_((layout.seat_count + 3) / 4),
+      states_((layout.seat_count + kStatesPerWord - 1) / kStatesPerWord),
       totals_(layout.unsold) {}
 
 template <class Visit>
@@ -72,9 +72,14 @@ void Stock::recount(Counts& part, uint16_t tier, uint32_t count, SeatState from,
 void Stock::move(const api::Places& places, SeatState from, SeatState to) {
   const unsigned change = static_cast<unsigned>(from) ^ static_cast<unsigned>(to);
   layout_->for_each_piece(places.seats, [&](uint32_t strip, api::SeatRun piece) {
-    for (api::SeatNumber seat = piece.first; seat < piece.first + piece.count; ++seat) {
-      TESSERA_CHECK(state_of(seat) == from);
-      states_[seat / 4] ^= change << (seat % 4 * 2);
+    for (api::SeatRun rest = piece; rest.count > 0;) {
+      const uint32_t offset = rest.first % kStatesPerWord;
+      const uint32_t count = std::min(rest.count, kStatesPerWord - offset);
+      const uint64_t each = bits_of(2 * offset, 2 * count) / 3;  // A 1 for each seat.
+      uint64_t& word = states_[rest.first / kStatesPerWord];
+      TESSERA_CHECK((word & each * 3) == each * static_cast<unsigned>(from));
+      word ^= each * change;
+      rest = {rest.first + count, rest.count - count};
     }
     if (from == SeatState::kFree || to == SeatState::kFree) free_.flip(strip, piece);
     const Strip& shape = layout_->strips[strip];
@@ -128,6 +133,13 @@ void Stock::give_back(const api::Places& places, ChannelId channel, SeatState fr
   if (count > 0) push({pool, count}, channel, from);
 }
 
+void Stock::give_back_sold_seats() {
+  for_each_alike({0, layout_->seat_count}, [&](api::SeatRun run) {
+    if (state_of(run.first) == SeatState::kSold)
+      move({{run}}, SeatState::kSold, flip(run, home_of(run.first)));
+  });
+}
+
 void Stock::set_home(api::SeatRun seats, Home kept_bits, Home added_bits) {
   std::vector<Home>& all = homes().seats;
   for_each_alike(seats, [&](api::SeatRun run) {
@@ -163,7 +175,8 @@ void Stock::transfer(api::Share share, ChannelId from, ChannelId to) {
 }
 
 api::SeatMap Stock::map_for(ChannelId channel) const {
-  api::SeatMap map{.seat_count = layout_->seat_count, .states = states_, .pools = totals_.pools};
+  api::SeatMap map{
+      .seat_count = layout_->seat_count, .states = copy_of(states()), .pools = totals_.pools};
   if (channel == kGeneralSale) return map;
   constexpr auto kFreeOrBlocked =
       static_cast<unsigned>(SeatState::kFree) ^ static_cast<unsigned>(SeatState::kBlocked);
@@ -183,7 +196,7 @@ void Stock::prefetch_seat(api::SeatNumber seat) const {
   // At worst a neighbour of the seat's strip, which nearly always shares its cache lines.
   const uint32_t strip = layout_->strip_near[seat / kStripSeats];
   const Strip& shape = layout_->strips[strip];
-  prefetch(&states_[seat / 4]);
+  prefetch(&states_[seat / kStatesPerWord]);
   if (homes_) prefetch(&homes_->seats[seat]);
   prefetch(&shape + 1);  // Where the seat is, if not in this strip.
   prefetch(&totals_.sections[shape.section]);

@@ -26,6 +26,8 @@ class Stock {
   }
   // Seats know their homes. Standing places go to `channel`.
   void give_back(const api::Places& places, ChannelId channel, api::SeatState from);
+  // All of them, but no standing places.
+  void give_back_sold_seats();
 
   // These change the homes of places in any state.
   void set_channel(api::SeatRun seats, ChannelId channel);
@@ -79,7 +81,9 @@ class Stock {
   // Its `sale` means nothing.
   [[nodiscard]] const api::Availability& totals() const { return totals_; }
   // As in api::SeatMap.
-  [[nodiscard]] ByteView states() const { return states_; }
+  [[nodiscard]] ByteView states() const {
+    return {reinterpret_cast<const uint8_t*>(states_.data()), (layout_->seat_count + 3) / 4};
+  }
   // Its states, count and pools.
   [[nodiscard]] api::SeatMap map_for(ChannelId channel) const;
 
@@ -90,6 +94,7 @@ class Stock {
   // A channel, plus kBlocked for a blocked seat.
   using Home = uint8_t;
   static constexpr Home kBlocked = 0x80;
+  static constexpr uint32_t kStatesPerWord = 32;
 
   struct Homes {
     struct Pool {
@@ -102,7 +107,8 @@ class Stock {
   };
 
   [[nodiscard]] api::SeatState state_of(api::SeatNumber seat) const {
-    return static_cast<api::SeatState>(states_[seat / 4] >> (seat % 4 * 2) & 3);
+    return static_cast<api::SeatState>(
+        states_[seat / kStatesPerWord] >> (seat % kStatesPerWord * 2) & 3);
   }
   [[nodiscard]] Home home_of(api::SeatNumber seat) const {
     return homes_ ? homes_->seats[seat] : 0;
@@ -124,7 +130,7 @@ class Stock {
   const Layout* layout_;
   std::unique_ptr<Homes> homes_;
   FreeSeats free_;
-  Bytes states_;
+  std::vector<uint64_t> states_;
   api::Availability totals_;
 };
 

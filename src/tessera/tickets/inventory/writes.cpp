@@ -22,11 +22,16 @@ Result receipt_of(const Event& event, OrderNumber number) {
   const auto price_of = [&](const api::Places& places) {
     return event.state().price_of(places, order.hold);
   };
-  if (order.refunded == order.places) return api::OrderRefunded{event.id_of(number)};
-  return api::Purchased{
-      event.id_of(number),
-      price_of(order.places),
-      {static_cast<uint32_t>(count_of(order.refunded)), price_of(order.refunded)}};
+  if (const Package* package = event.state().package_of(order.hold)) {
+    if (package->refunded.places == package->places) return api::OrderRefunded{event.id_of(number)};
+    return api::Purchased{event.id_of(number), package->total(), package->refunded,
+                          package->shown_parts(event.id())};
+  }
+  const api::Places refunded = without(order.gone, event.state().lineage_of(number).passed);
+  if (refunded == order.places) return api::OrderRefunded{event.id_of(number)};
+  return api::Purchased{event.id_of(number),
+                        price_of(order.places),
+                        {static_cast<uint32_t>(count_of(refunded)), price_of(refunded)}};
 }
 
 api::Purchased Write::first_receipt_of(OrderNumber number) const {
@@ -42,8 +47,8 @@ Status Write::too_few(FreeSeats::Filter filter) const {
 
 Status Write::refusal_in(api::SaleState sale) {
   // In the order of SaleState.
-  constexpr std::array kStatuses = {Status::kOk, Status::kNotOpen, Status::kClosed,
-                                    Status::kPaused};
+  constexpr std::array kStatuses = {Status::kOk, Status::kNotOpen, Status::kClosed, Status::kPaused,
+                                    Status::kCancelled};
   return kStatuses[static_cast<size_t>(sale)];
 }
 
@@ -102,6 +107,22 @@ Result Write::run(api::HoldBest& command) {
   return grant(command.buyer, places);
 }
 
+Result Write::offer(api::BuyerId buyer, api::Wish& wish) {
+  TESSERA_CHECK(state_.series() != nullptr);
+  only_offers_ = true;
+  if (!wish.best) return hold_named(buyer, {std::move(wish.seats), wish.standing}, wish.channel);
+  const auto [count, section, tier, allow_split] = *wish.best;
+  api::HoldBest best{buyer, count, section, tier, allow_split, wish.standing, wish.channel};
+  return run(best);
+}
+
+// Standing places have no names, so the feed must say that these were not among the free ones.
+void Write::show_standing(api::Standing standing, ChannelId channel) {
+  if (channel != kGeneralSale && standing.count > 0 &&
+      !quirk::kChannelHoldsUnshown.in(request_.format))
+    event_.commit(now_, record::Shown{{{}, standing}, false, state_.revision()});
+}
+
 Result Write::grant(api::BuyerId buyer, api::Places& places) {
   const Revision& newest = state_.newest();
   const api::Standing standing = places.standing;
@@ -109,16 +130,23 @@ Result Write::grant(api::BuyerId buyer, api::Places& places) {
       state_.stock().free_standing(standing.pool, channel_) < standing.count) {
     return Status::kSoldOut;
   }
-  const uint32_t limit = newest.terms.max_per_buyer;
-  if (limit != 0 && state_.buyers().get(buyer).places + count_of(places) > limit) {
-    return Status::kOverLimit;
+  const auto count = static_cast<int64_t>(count_of(places));
+  const Replaced replaced = replaced_.value_or(Replaced{});
+  if (state_.passes_limit(buyer, count - replaced.in_event)) return Status::kOverLimit;
+  if (state_.series() != nullptr) [[unlikely]] {
+    if (only_offers_) return api::Held{.places = std::move(places)};
+    if (state_.passes_series_limit(buyer, count - replaced.in_series))
+      return Status::kOverSeriesLimit;
   }
   const HoldNumber number = state_.holds().issued() + 1;
-  // Standing places have no names, so the feed must say that these were not among the free ones.
-  if (channel_ != kGeneralSale && standing.count > 0 &&
-      !quirk::kChannelHoldsUnshown.in(request_.format))
-    event_.commit(now_, record::Shown{{{}, standing}, false, state_.revision()});
-  event_.commit(now_, record::Held{number, buyer, places, channel_});
+  show_standing(standing, channel_);
+  if (replaced_) [[unlikely]] {
+    event_.commit(
+        now_,
+        record::HeldTied{{number, buyer, places, channel_}, newest.terms.hold_ms, Bond::kExchange});
+  } else {
+    event_.commit(now_, record::Held{number, buyer, places, channel_});
+  }
   const api::Money total = state_.layout().price_of(places, newest);
   return api::Held{event_.new_id_of(number, cipher_), std::move(places), total,
                    newest.terms.hold_ms, event_.shown_revision()};
@@ -167,13 +195,21 @@ Result Write::run(api::Purchase& command) {
   }
   if (orders.of_reference(command.reference) != 0) return Status::kReferenceTaken;
 
-  const OrderNumber order = orders.count() + 1;
+  event_.commit(now_, prepare_sale(number, holds[slot].places, command.reference));
+  return first_receipt_of(orders.count());
+}
+
+record::Sold Write::prepare_sale(HoldNumber hold, const api::Places& places,
+                                 std::string_view reference) {
+  const OrderNumber order = state_.orders().count() + 1;
   const ByteView payload = request_.payload;
   if (!payload.empty()) event_.store().put(payload_key(event_.id(), order), payload);
-  event_.commit(
-      now_, record::Sold{number, holds[slot].places, order, command.reference,
-                         static_cast<uint32_t>(payload.size()), quirk::kept_checksum_of(request_)});
-  return first_receipt_of(order);
+  return {hold,
+          places,
+          order,
+          reference,
+          static_cast<uint32_t>(payload.size()),
+          quirk::kept_checksum_of(request_)};
 }
 
 Result Write::run(api::Refund& command) {
@@ -181,13 +217,21 @@ Result Write::run(api::Refund& command) {
   const OrderNumber number = event_.order_of(command.order);
   if (number == 0) return Status::kUnknownOrder;
   const Order& order = state_.orders()[number];
-  if (command.part && !includes(order.places, *command.part)) return Status::kNotInOrder;
+  const api::Places& passed = state_.lineage_of(number).passed;
+  const api::Places own = without(order.places, passed);
+  if (command.part && !includes(own, *command.part)) return Status::kNotInOrder;
+  const Channels::Channel* channel = state_.channels().find(command.channel);
+  if (channel == nullptr) return Status::kUnknownChannel;
 
-  const api::Places freed = without(command.part ? *command.part : order.places, order.refunded);
+  const api::Places freed =
+      without(command.part ? *command.part : own, without(order.gone, passed));
   const uint32_t count = count_of(freed);
-  if (count > 0) {
-    event_.commit_freeing(now_, record::Refunded{number, freed, state_.revision_of(order.hold)},
-                          order.hold);
+  const api::Revision revision = state_.revision_of(order.hold);
+  if (count > 0 && !quirk::kRefundLeavesNoEdit.in(request_.format)) {
+    const ChannelId joined = freed.seats.empty() ? kGeneralSale : channel->id;
+    event_.commit_freeing(now_, record::RefundedTied{number, freed, revision, joined}, order.hold);
+  } else if (count > 0) {
+    event_.commit_freeing(now_, record::Refunded{number, freed, revision}, order.hold);
   }
   return api::Refunded{count, state_.price_of(freed, order.hold)};
 }

@@ -27,6 +27,15 @@ class Write {
   api::Result run(api::Refund& command);
 
  private:
+  friend class TiedWrite;
+
+  // What a hold would give, but for its ID. It changes nothing.
+  api::Result offer(api::BuyerId buyer, api::Wish& wish);
+  // Comes before the record of a hold.
+  void show_standing(api::Standing standing, ChannelId channel);
+  // Stores the request's payload for the next order. The record must follow.
+  record::Sold prepare_sale(HoldNumber hold, const api::Places& places, std::string_view reference);
+
   // Also finds the channel.
   [[nodiscard]] api::Status check_sale(std::string_view channel) {
     return channel.empty() ? refusal_in(state_.sale_at(now_)) : check_channel(channel);
@@ -46,6 +55,13 @@ class Write {
   const Request& request_;
   UnixMs now_;
   ChannelId channel_ = kGeneralSale;
+  bool only_offers_ = false;
+  // For the hold of an exchange: how many places it replaces.
+  struct Replaced {
+    int64_t in_event = 0;
+    int64_t in_series = 0;
+  };
+  std::optional<Replaced> replaced_;
 };
 
 }  // namespace tessera::inventory

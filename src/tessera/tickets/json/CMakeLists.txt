@@ -1,3 +1,6 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS json GLOBAL)
+find_package(RapidJSON REQUIRED)  # It has only headers.
+find_package(simdjson 3 REQUIRED GLOBAL)
 
-tessera_module(json USES api compare LIBS Boost::json PRIVATE_LIBS absl::strings absl::time fmt::fmt)
+tessera_module(json USES api compare LIBS Boost::json
+  PRIVATE_LIBS absl::strings absl::time fmt::fmt simdjson::simdjson)

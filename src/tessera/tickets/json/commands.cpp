@@ -28,6 +28,18 @@ api::Standing read_standing(Fields& fields, const api::SeatIndex& index) {
   return standing;
 }
 
+std::optional<api::Best> read_best(Fields& fields, std::string_view name,
+                                   const api::SeatIndex& index) {
+  std::optional<api::Best> best;
+  fields.object(name, [&](Fields& inner) {
+    best = {.count = inner.number<uint16_t>("count"), .allow_split = inner.flag("allow_split")};
+    if (inner.has("tier")) best->tier = read_name(inner, "tier", index, &api::SeatIndex::find_tier);
+    if (inner.has("section"))
+      best->section = read_name(inner, "section", index, &api::SeatIndex::find_section);
+  });
+  return best;
+}
+
 // These lists are sorted, so that a retry may give them in any order.
 std::vector<api::Area> read_areas(Fields& fields, const api::SeatIndex& index) {
   std::vector<api::Area> areas;
@@ -81,6 +93,7 @@ std::optional<UnixMs> time_if_given(Fields& fields, std::string_view name) {
 api::SeatRuns read_seats(Fields& fields, const api::SeatIndex& index) {
   std::vector<api::SeatNumber> numbers;
   fields.each("seats", [&](Fields& seat) {
+    numbers.reserve(8);  // Most parties fit.
     const api::SeatLabel label{seat.text("section"), seat.text("row"), seat.text("seat")};
     const auto number = index.find(label);
     if (!number) {
@@ -93,32 +106,78 @@ api::SeatRuns read_seats(Fields& fields, const api::SeatIndex& index) {
   return api::runs_of(std::move(numbers));
 }
 
-api::Command read_hold(Fields& fields, const api::SeatIndex& index) {
+api::Command read_hold(Fields& fields, const api::SeatIndex& index, Neighbours* dates) {
+  api::OrderRef replaces;
+  fields.object("replaces", [&](Fields& inner) {
+    replaces.order = parse_order(inner.text("order"));
+    if (replaces.order == 0) throw Error("there is no ord_0", api::Status::kUnknownOrder);
+    if (inner.has("event") && dates != nullptr) replaces.event = dates->id_of(inner.text("event"));
+  });
   const api::BuyerId buyer = fields.id("buyer");
   const api::Standing standing = read_standing(fields, index);
   api::SeatRuns seats = read_seats(fields, index);
   if (!seats.empty() && fields.has("best")) throw Error("give seats or best, not both");
   std::string channel = read_channel(fields);
-  if (!seats.empty()) return api::HoldSeats{buyer, std::move(seats), standing, std::move(channel)};
+  if (!seats.empty())
+    return api::HoldSeats{buyer, std::move(seats), standing, std::move(channel), replaces};
   if (!fields.has("best")) {
     if (!fields.has("standing")) throw Error("a hold needs seats, best or standing");
-    return api::HoldStanding{buyer, standing, std::move(channel)};
+    return api::HoldStanding{buyer, standing, std::move(channel), replaces};
   }
-  api::HoldBest hold{.buyer = buyer, .standing = standing, .channel = std::move(channel)};
-  fields.object("best", [&](Fields& best) {
-    hold.count = best.number<uint16_t>("count");
-    hold.allow_split = best.flag("allow_split");
-    if (best.has("tier")) hold.tier = read_name(best, "tier", index, &api::SeatIndex::find_tier);
-    if (best.has("section")) {
-      hold.section = read_name(best, "section", index, &api::SeatIndex::find_section);
-    }
+  const auto [count, section, tier, allow_split] =
+      read_best(fields, "best", index).value_or(api::Best{});
+  return api::HoldBest{buyer,   count, section, tier, allow_split, standing, std::move(channel),
+                       replaces};
+}
+
+api::HoldPackage read_package(Fields& fields, Neighbours& dates) {
+  api::HoldPackage package{fields.id("buyer")};
+  const bool same = fields.has("same_seats");
+  fields.each("parts", [&](Fields& part) {
+    if (package.parts.size() == api::kMaxPartsPerPackage)
+      throw Error(fmt::format("a package has at most {} parts", api::kMaxPartsPerPackage));
+    const int choices = int{same} + int{part.has("seats")} + int{part.has("best")};
+    if (choices > 1)
+      throw Error("give a part seats or best, or the package same_seats: only one of them");
+    if (choices == 0 && !part.has("standing")) throw Error("a part needs seats, best or standing");
+    const auto [event, index] = dates.find(part.text("event"));
+    if (std::ranges::count(package.parts, event, &api::Wish::event) > 0)
+      throw Error(fmt::format("two parts are for {}", quote(part.text("event"))));
+    if (package.parts.empty()) package.same_seats = read_best(fields, "same_seats", index);
+    package.parts.push_back({event, read_seats(part, index), read_best(part, "best", index),
+                             read_standing(part, index), read_channel(part)});
   });
-  return hold;
+  if (package.parts.empty()) throw Error("a package needs parts");
+  return package;
 }
 
 std::optional<api::Places> read_part(Fields& fields, const api::SeatIndex& index) {
   if (!fields.has("seats") && !fields.has("standing")) return std::nullopt;
   return api::Places{read_seats(fields, index), read_standing(fields, index)};
+}
+
+api::ChangeOrder read_change(api::OrderId order, Fields& fields, const api::SeatIndex& index,
+                             Neighbours& dates) {
+  api::ChangeOrder change{.order = order,
+                          .reference = std::string(fields.text_or("reference", "")),
+                          .channel = read_channel(fields)};
+  const auto read_places = [&](std::string_view name, api::Places& places) {
+    fields.object(name, [&](Fields& inner) {
+      places = read_part(inner, index).value_or(api::Places{});
+      if (count_of(places) == 0) throw Error(fmt::format("{} names no places", name));
+    });
+  };
+  read_places("give_up", change.give_up);
+  read_places("pass_on", change.pass);
+  if (fields.has("to") != fields.has("pass_on")) throw Error("pass_on and to go together");
+  if (fields.has("to")) change.to = fields.id("to");
+  if (fields.has("hold") || fields.has("hold_event")) change.hold = parse_hold(fields.text("hold"));
+  if (fields.has("hold_event")) change.hold_event = dates.id_of(fields.text("hold_event"));
+  if (!change.hold && !change.to && !fields.has("give_up"))
+    throw Error("a change needs give_up, hold or pass_on");
+  if (!change.hold && !change.to && !change.reference.empty())
+    throw Error("this change makes no order that could have the reference");
+  return change;
 }
 
 api::Block read_block(Fields& fields, const api::SeatIndex& index) {
@@ -143,6 +202,7 @@ api::SetAside read_set_aside(std::string_view channel, Fields& fields,
                         {},
                         time_if_given(fields, "opens_at"),
                         time_if_given(fields, "closes_at")};
+  command.allow_empty = fields.flag("allow_empty");
   fields.each("standing", [&](Fields& share) {
     command.standing.push_back({read_name(share, "pool", index, &api::SeatIndex::find_pool),
                                 share.number<uint32_t>("count")});

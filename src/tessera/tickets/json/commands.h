@@ -5,11 +5,16 @@
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/api/seat_index.h"
 #include "tessera/tickets/json/fields.h"
+#include "tessera/tickets/json/neighbours.h"
 
 namespace tessera::json {
 
 // HoldSeats for "seats", HoldBest for "best", or HoldStanding for "standing" alone.
-api::Command read_hold(Fields& fields, const api::SeatIndex& index);
+// Without `dates`, the order that it replaces must be in its own event.
+api::Command read_hold(Fields& fields, const api::SeatIndex& index, Neighbours* dates = nullptr);
+api::ChangeOrder read_change(api::OrderId order, Fields& fields, const api::SeatIndex& index,
+                             Neighbours& dates);
+api::HoldPackage read_package(Fields& fields, Neighbours& dates);
 // From "seats". The order in which they are listed makes no difference.
 api::SeatRuns read_seats(Fields& fields, const api::SeatIndex& index);
 // From "seats" and "standing". Empty if neither is there, which means the whole hold or order.

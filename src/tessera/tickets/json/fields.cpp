@@ -7,17 +7,23 @@
 namespace tessera::json {
 namespace {
 
-// JavaScript, and many JSON libraries, round larger numbers, so two of them can arrive as one.
-constexpr uint64_t kMaxExactNumber = (uint64_t{1} << 53) - 1;
+constexpr Node kEmptyObject{.number = 0};
 
-const Object& object_at(const Value& value, std::string_view path) {
-  if (value.is_object()) return value.get_object();
+const Node& object_at(const Node& value, std::string_view path) {
+  if (value.kind == Node::kObject) return value;
   throw Error(fmt::format("{} must be a JSON object", path.empty() ? "the body" : path));
 }
 
 }  // namespace
 
-Fields::Fields(const Value& value, Source source, std::string path)
+Fields::Fields(const Value& value, Source source)
+    : of_tree_(value.is_object() && value.get_object().empty()
+                   ? nullptr
+                   : std::make_unique<Document>(std::in_place, value)),
+      object_(of_tree_ ? object_at(of_tree_->root(), "") : kEmptyObject),
+      source_(source) {}
+
+Fields::Fields(const Node& value, Source source, std::string path)
     : object_(object_at(value, path)), source_(source), path_(std::move(path)) {}
 
 std::string Fields::path_of(std::string_view name) const {
@@ -28,17 +34,24 @@ void Fields::fail(std::string_view name, std::string_view complaint) const {
   throw Error(fmt::format("{} {}", path_of(name), complaint));
 }
 
-const Value& Fields::take(std::string_view name) {
-  const auto* const found = object_.find(name);
-  if (found == object_.end()) fail(name, "is required");
-  taken_.emplace_back(found->key());
-  return found->value();
+const Node* Fields::find(std::string_view name) const {
+  for (const Node* field = &object_ + 1; field != object_.next(); field = field->next()) {
+    if (field->name() == name) return field;
+  }
+  return nullptr;
+}
+
+const Node& Fields::take(std::string_view name) {
+  const Node* const found = find(name);
+  if (found == nullptr) fail(name, "is required");
+  taken_.push_back(found);
+  return *found;
 }
 
 std::string_view Fields::text(std::string_view name) {
-  const Value& value = take(name);
-  if (!value.is_string()) fail(name, "must be a string");
-  return value.get_string();
+  const Node& value = take(name);
+  if (value.kind != Node::kString) fail(name, "must be a string");
+  return value.text();
 }
 
 std::string_view Fields::text_or(std::string_view name, std::string_view absent) {
@@ -47,17 +60,18 @@ std::string_view Fields::text_or(std::string_view name, std::string_view absent)
 
 bool Fields::flag(std::string_view name) {
   if (!has(name)) return false;
-  const Value& value = take(name);
-  if (value.is_bool()) return value.get_bool();
-  if (source_ == Source::kQuery && (value == "true" || value == "false")) return value == "true";
+  const Node& value = take(name);
+  if (value.kind == Node::kTrue || value.kind == Node::kFalse) return value.kind == Node::kTrue;
+  if (source_ == Source::kQuery && value.kind == Node::kString &&
+      (value.text() == "true" || value.text() == "false"))
+    return value.text() == "true";
   fail(name, "must be true or false");
 }
 
 uint64_t Fields::number_up_to(std::string_view name, uint64_t most) {
-  const Value& value = take(name);
+  const Node& value = take(name);
   std::optional<uint64_t> number;
-  if (value.is_uint64()) number = value.get_uint64();
-  if (value.is_int64() && value.get_int64() >= 0) number = value.get_int64();
+  if (value.kind == Node::kWhole) number = value.number;
   if (source_ == Source::kQuery) number = parse_decimal(text(name), name);
   if (source_ == Source::kJson) most = std::min(most, kMaxExactNumber);
   if (!number || *number > most) fail(name, fmt::format("must be a whole number up to {}", most));
@@ -65,9 +79,9 @@ uint64_t Fields::number_up_to(std::string_view name, uint64_t most) {
 }
 
 uint64_t Fields::id(std::string_view name) {
-  const Value& value = take(name);
-  if (value.is_string()) return parse_decimal(text(name), path_of(name));
-  if (value.is_number() && value.to_number<double>() > static_cast<double>(kMaxExactNumber))
+  const Node& value = take(name);
+  if (value.kind == Node::kString) return parse_decimal(text(name), path_of(name));
+  if (value.kind == Node::kHuge || (value.kind == Node::kWhole && value.number > kMaxExactNumber))
     fail(name,
          "is a JSON number of 2^53 or more, which may have been rounded; send it as a string");
   return number<uint64_t>(name);
@@ -77,27 +91,27 @@ UnixMs Fields::time(std::string_view name) {
   return has(name) ? parse_time(text(name), path_of(name)) : 0;
 }
 
-const Array& Fields::array(std::string_view name) {
-  const Value& value = take(name);
-  if (!value.is_array()) fail(name, "must be an array");
-  return value.get_array();
+const Node& Fields::array(std::string_view name) {
+  const Node& value = take(name);
+  if (value.kind != Node::kArray) fail(name, "must be an array");
+  return value;
 }
 
 std::vector<std::string> Fields::texts(std::string_view name) {
   std::vector<std::string> texts;
-  for (const Value& item : array(name)) {
-    if (!item.is_string()) fail(name, "must hold only strings");
-    texts.emplace_back(item.get_string());
+  const Node& items = array(name);
+  for (const Node* item = &items + 1; item != items.next(); item = item->next()) {
+    if (item->kind != Node::kString) fail(name, "must hold only strings");
+    texts.emplace_back(item->text());
   }
   return texts;
 }
 
 void Fields::finish() const {
-  for (const auto& field : object_) {
-    const std::string_view name = field.key();
-    if (std::ranges::find(taken_, name) != taken_.end()) continue;
+  for (const Node* field = &object_ + 1; field != object_.next(); field = field->next()) {
+    if (std::ranges::find(taken_, field) != taken_.end()) continue;
     throw Error(fmt::format("unknown {} {}", source_ == Source::kQuery ? "parameter" : "field",
-                            quote(path_of(name))));
+                            quote(path_of(field->name()))));
   }
 }
 

@@ -1,19 +1,13 @@
 // Strict reading of a JSON object. Everything here throws Error, with the field's path.
 #pragma once
 
-#include <boost/json/value.hpp>
 #include <limits>
+#include <memory>
 
+#include "tessera/tickets/json/document.h"
 #include "tessera/tickets/json/scalars.h"
 
 namespace tessera::json {
-
-using Value = boost::json::value;
-using Object = boost::json::object;
-using Array = boost::json::array;
-
-// Empty text is an empty object. A name that an object has twice is an error.
-Value parse(std::string_view text);
 
 // A view of one object. Unknown fields and nulls are errors: if either meant "absent", a slip in
 // a partial refund would refund the whole order.
@@ -22,9 +16,10 @@ class Fields {
   // In a query string every value is text, so there numbers and flags may be too.
   enum class Source { kJson, kQuery };
 
-  explicit Fields(const Value& value, Source source = Source::kJson, std::string path = "");
+  explicit Fields(const Document& document) : Fields(document.root(), Source::kJson, {}) {}
+  explicit Fields(const Value& value, Source source = Source::kJson);
 
-  [[nodiscard]] bool has(std::string_view name) const { return object_.contains(name); }
+  [[nodiscard]] bool has(std::string_view name) const { return find(name) != nullptr; }
 
   std::string_view text(std::string_view name);
   std::string_view text_or(std::string_view name, std::string_view absent);
@@ -51,8 +46,9 @@ class Fields {
   void each(std::string_view name, Read read) {
     if (!has(name)) return;
     size_t place = 0;
-    for (const Value& item : array(name)) {
-      read_whole(item, path_of(name) + '[' + std::to_string(place++) + ']', read);
+    const Node& items = array(name);
+    for (const Node* item = &items + 1; item != items.next(); item = item->next()) {
+      read_whole(*item, path_of(name) + '[' + std::to_string(place++) + ']', read);
     }
   }
 
@@ -61,22 +57,26 @@ class Fields {
   [[nodiscard]] std::string path_of(std::string_view name) const;
 
  private:
+  Fields(const Node& value, Source source, std::string path);
+
   template <class Read>
-  void read_whole(const Value& value, std::string path, Read& read) const {
+  void read_whole(const Node& value, std::string path, Read& read) const {
     Fields inner(value, source_, std::move(path));
     read(inner);
     inner.finish();
   }
 
-  const Value& take(std::string_view name);
-  const Array& array(std::string_view name);
+  [[nodiscard]] const Node* find(std::string_view name) const;
+  const Node& take(std::string_view name);
+  const Node& array(std::string_view name);
   uint64_t number_up_to(std::string_view name, uint64_t most);
   [[noreturn]] void fail(std::string_view name, std::string_view complaint) const;
 
-  const Object& object_;
+  std::unique_ptr<Document> of_tree_;
+  const Node& object_;
   Source source_;
   std::string path_;
-  absl::InlinedVector<std::string_view, 8> taken_;
+  absl::InlinedVector<const Node*, 8> taken_;
 };
 
 }  // namespace tessera::json

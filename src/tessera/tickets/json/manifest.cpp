@@ -18,9 +18,9 @@ uint16_t read_tier(Fields& fields, const std::vector<api::Tier>& tiers) {
   return static_cast<uint16_t>(found - tiers.begin());
 }
 
-void write_tiers(Object& out, const api::Manifest& manifest) {
-  put_objects(out, "tiers", manifest.tiers, [](Object& item, const api::Tier& tier) {
-    item["name"] = utf8_only(tier.name);
+void write_tiers(Writer& out, const api::Manifest& manifest) {
+  out.objects("tiers", manifest.tiers, [](Writer& item, const api::Tier& tier) {
+    item["name"] = tier.name;
     item["price"] = tier.price;
   });
   out["decimals"] = manifest.decimals;
@@ -45,21 +45,21 @@ api::Channel read_channel(Fields& fields, const std::vector<api::Pool>& pools) {
 }
 
 // With `whole` all its places, and otherwise how many seats it has.
-void write_channels(Object& out, const std::vector<api::Channel>& channels,
+void write_channels(Writer& out, const std::vector<api::Channel>& channels,
                     const std::vector<api::Pool>& pools, bool whole) {
   if (channels.empty()) return;
-  put_objects(out, "channels", channels, [&](Object& item, const api::Channel& channel) {
-    item["name"] = utf8_only(channel.name);
+  out.objects("channels", channels, [&](Writer& item, const api::Channel& channel) {
+    item["name"] = channel.name;
     if (whole) {
-      put_objects(item, "runs", channel.seats, [](Object& inner, api::SeatRun run) {
+      item.objects("runs", channel.seats, [](Writer& inner, api::SeatRun run) {
         inner["first"] = run.first;
         inner["count"] = run.count;
       });
     } else {
       item["seats"] = api::count_of(channel.seats);
     }
-    put_objects(item, "standing", channel.standing, [&](Object& inner, api::Share share) {
-      inner["pool"] = utf8_only(pools[share.pool].name);
+    item.objects("standing", channel.standing, [&](Writer& inner, api::Share share) {
+      inner["pool"] = pools[share.pool].name;
       inner["count"] = share.count;
     });
     if (channel.opens_at != 0) item["opens_at"] = time_text(channel.opens_at);
@@ -113,7 +113,7 @@ api::Manifest read_manifest(Fields& fields, std::set<std::string>& more_pools) {
   return manifest;
 }
 
-void write_terms(Object& out, const api::Terms& terms) {
+void write_terms(Writer& out, const api::Terms& terms) {
   out["max_per_buyer"] = terms.max_per_buyer;
   out["hold_ms"] = terms.hold_ms;
   if (terms.max_hold_ms != 0) out["max_hold_ms"] = terms.max_hold_ms;
@@ -121,26 +121,24 @@ void write_terms(Object& out, const api::Terms& terms) {
   if (terms.closes_at != 0) out["closes_at"] = time_text(terms.closes_at);
 }
 
-void write_manifest(Object& out, const api::Manifest& manifest) {
+void write_manifest(Writer& out, const api::Manifest& manifest) {
   write_tiers(out, manifest);
-  put_objects(out, "sections", manifest.sections, [&](Object& item, const api::Section& section) {
-    item["name"] = utf8_only(section.name);
-    put_objects(item, "rows", section.rows, [&](Object& inner, const api::Row& row) {
-      inner["label"] = utf8_only(row.label);
-      inner["tier"] = utf8_only(manifest.tiers[row.tier].name);
-      Array& seats = inner["seats"].emplace_array();
-      seats.reserve(row.seats.size());
-      for (const std::string& seat : row.seats) seats.emplace_back(utf8_only(seat));
+  out.objects("sections", manifest.sections, [&](Writer& item, const api::Section& section) {
+    item["name"] = section.name;
+    item.objects("rows", section.rows, [&](Writer& inner, const api::Row& row) {
+      inner["label"] = row.label;
+      inner["tier"] = manifest.tiers[row.tier].name;
+      inner.texts("seats", row.seats);
     });
   });
   const std::set<std::string> namesakes = compare::namesake_pools(manifest);
-  put_objects(out, "pools", manifest.pools, [&](Object& item, const api::Pool& pool) {
-    item["name"] = utf8_only(pool.name);
-    item["tier"] = utf8_only(manifest.tiers[pool.tier].name);
+  out.objects("pools", manifest.pools, [&](Writer& item, const api::Pool& pool) {
+    item["name"] = pool.name;
+    item["tier"] = manifest.tiers[pool.tier].name;
     item["capacity"] = pool.capacity;
     if (namesakes.contains(pool.name)) item["more"] = true;
   });
-  write_terms(out["terms"].emplace_object(), manifest.terms);
+  out.object("terms", [&](Writer& inner) { write_terms(inner, manifest.terms); });
   write_channels(out, manifest.channels, manifest.pools, true);
 }
 
@@ -156,8 +154,8 @@ void write_summary(Object& out, const api::Manifest& manifest) {
   out["sections"] = sections.size();
   out["seats"] = seats;
   out["standing"] = standing;
-  write_tiers(out, manifest);
-  write_channels(out, manifest.channels, manifest.pools, false);
+  add_to(out, write_tiers, manifest);
+  add_to(out, write_channels, manifest.channels, manifest.pools, false);
 }
 
 void write_difference(Object& out, const api::Difference& difference, const api::Manifest& event) {
@@ -194,26 +192,25 @@ void write_difference(Object& out, const api::Difference& difference, const api:
                            {"tier", utf8_only(grown.tiers[tier].name)},
                            {"price", grown.tiers[tier].price}});
   }
-  write_channels(out, difference.channels, grown.pools, false);
+  add_to(out, write_channels, difference.channels, grown.pools, false);
 }
 
-void write_unlisted(Object& out, const api::Unlisted& unlisted, const api::SeatIndex& event) {
+void write_unlisted(Writer& out, const api::Unlisted& unlisted, const api::SeatIndex& event) {
   out["detail"] =
       "the file must list the whole venue, and lacks these places of the event; if a spreadsheet "
       "has changed their labels, write them as the event does; a file of only new places needs "
       "only_new (--only-new) and a dry run";
   out["seats_not_listed"] = unlisted.seats;
-  put_objects(out, "rows_not_listed", unlisted.first_runs, [&](Object& item, api::SeatRun run) {
+  out.objects("rows_not_listed", unlisted.first_runs, [&](Writer& item, api::SeatRun run) {
     const api::SeatLabel first = event.label_of(run.first);
-    item["section"] = utf8_only(first.section);
-    item["row"] = utf8_only(first.row);
-    item["first"] = utf8_only(first.seat);
-    item["last"] = utf8_only(event.label_of(run.first + run.count - 1).seat);
+    item["section"] = first.section;
+    item["row"] = first.row;
+    item["first"] = first.seat;
+    item["last"] = event.label_of(run.first + run.count - 1).seat;
     item["count"] = run.count;
   });
-  Array& pools = out["pools_not_listed"].emplace_array();
-  for (const uint16_t pool : unlisted.pools)
-    pools.emplace_back(utf8_only(event.manifest().pools.at(pool).name));
+  out.texts("pools_not_listed", unlisted.pools,
+            [&](uint16_t pool) { return event.manifest().pools.at(pool).name; });
 }
 
 }  // namespace tessera::json

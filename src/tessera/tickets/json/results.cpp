@@ -8,7 +8,7 @@
 #include <unordered_map>
 
 #include "tessera/tickets/api/command.h"
-#include "tessera/tickets/json/build.h"
+#include "tessera/tickets/json/feed_receipt.h"
 #include "tessera/tickets/json/manifest.h"
 
 namespace tessera::json {
@@ -18,10 +18,11 @@ constexpr size_t kFirstBlockBytes = 2 * kKiB;
 // Writing an item takes on the order of a microsecond.
 constexpr size_t kManyItems = 1000;
 
-constexpr std::array kSaleStates{"open", "not_open", "closed", "paused"};
+constexpr std::array kSaleStates{"open", "not_open", "closed", "paused", "cancelled"};
 constexpr std::array kChangeKinds{"held",     "extended", "released",  "expired", "sold",
                                   "refunded", "blocked",  "unblocked", "paused",  "resumed",
                                   "rewound",  "amended",  "erased",    "returned"};
+constexpr std::array kRecordKinds{"purchased", "refunded", "changed", "restored"};
 constexpr std::string_view kSeatLetters = "fhsb";
 // The letters of the four seats in each value of a map's byte.
 constexpr auto kLettersOfByte = [] {
@@ -32,7 +33,7 @@ constexpr auto kLettersOfByte = [] {
   return letters;
 }();
 
-void write_counts(Object& out, const api::Counts& counts) {
+void write_counts(Writer& out, const api::Counts& counts) {
   out["free"] = counts.free;
   out["held"] = counts.held;
   out["sold"] = counts.sold;
@@ -40,7 +41,7 @@ void write_counts(Object& out, const api::Counts& counts) {
 }
 
 template <class Named>
-void put_counts(Object& out, std::string_view name, const std::vector<api::Counts>& all,
+void put_counts(Writer& out, std::string_view name, const std::vector<api::Counts>& all,
                 const std::vector<Named>& named) {
   // The parts of a section have one name, and are shown as one.
   std::vector<std::pair<std::string_view, api::Counts>> sums;
@@ -52,8 +53,8 @@ void put_counts(Object& out, std::string_view name, const std::vector<api::Count
     sum = {sum.free + all[at].free, sum.held + all[at].held, sum.sold + all[at].sold,
            sum.blocked + all[at].blocked};
   }
-  put_objects(out, name, sums, [&](Object& item, const auto& sum) {
-    item["name"] = utf8_only(sum.first);
+  out.objects(name, sums, [&](Writer& item, const auto& sum) {
+    item["name"] = sum.first;
     write_counts(item, sum.second);
   });
 }
@@ -64,212 +65,297 @@ struct Labels {
   api::Revision revision;
 };
 
-void put_tier(Object& out, uint16_t tier, Labels labels) {
-  out["tier"] = utf8_only(labels.index.manifest().tiers[tier].name);
+void put_tier(Writer& out, uint16_t tier, Labels labels) {
+  out["tier"] = labels.index.manifest().tiers[tier].name;
   out["price"] = labels.index.price_of(tier, labels.revision);
 }
 
-void put_seats(Object& out, const api::SeatRuns& seats, Labels labels) {
-  put_objects(out, "seats", api::numbers_of(seats), [&](Object& item, api::SeatNumber seat) {
-    const api::SeatLabel label = labels.index.label_of(seat);
-    item.reserve(5);
-    item["section"] = utf8_only(label.section);
-    item["row"] = utf8_only(label.row);
-    item["seat"] = utf8_only(label.seat);
-    put_tier(item, labels.index.tier_number_of(seat), labels);
+void write_seat(Writer& item, api::SeatNumber seat, Labels labels) {
+  const api::SeatLabel label = labels.index.label_of(seat);
+  item["section"] = label.section;
+  item["row"] = label.row;
+  item["seat"] = label.seat;
+  put_tier(item, labels.index.tier_number_of(seat), labels);
+}
+
+void put_seats(Writer& out, const api::SeatRuns& seats, Labels labels) {
+  if (api::count_of(seats) > api::kMaxSeats)
+    throw std::out_of_range("more seats than an event can have");
+  out.array("seats", [&] {
+    for (const api::SeatRun run : seats) {
+      for (uint32_t i = 0; i < run.count; ++i)
+        out.element([&](Writer& item) { write_seat(item, run.first + i, labels); });
+    }
   });
 }
 
-void put_standing(Object& out, api::Standing standing, Labels labels) {
+void put_standing(Writer& out, api::Standing standing, Labels labels) {
   if (standing.count == 0) return;
   const api::Pool& pool = labels.index.manifest().pools.at(standing.pool);
-  Object& item = out["standing"].emplace_object();
-  item["pool"] = utf8_only(pool.name);
-  item["count"] = standing.count;
-  put_tier(item, pool.tier, labels);
+  out.object("standing", [&](Writer& item) {
+    item["pool"] = pool.name;
+    item["count"] = standing.count;
+    put_tier(item, pool.tier, labels);
+  });
 }
 
-void put_places(Object& out, const api::Places& places, Labels labels) {
+void put_places(Writer& out, const api::Places& places, Labels labels) {
   put_seats(out, places.seats, labels);
   put_standing(out, places.standing, labels);
 }
 
 // A block can cover a whole stadium, so labels come only for as many seats as a hold can have.
-void put_runs(Object& out, const api::SeatRuns& seats, Labels labels) {
-  put_objects(out, "runs", seats, [](Object& item, api::SeatRun run) {
+void put_runs(Writer& out, const api::SeatRuns& seats, Labels labels) {
+  out.objects("runs", seats, [](Writer& item, api::SeatRun run) {
     item["first"] = run.first;
     item["count"] = run.count;
   });
   if (api::count_of(seats) <= api::kMaxPlacesPerHold) put_seats(out, seats, labels);
 }
 
-void put_payload(Object& out, ByteView payload) {
+void put_payload(Writer& out, ByteView payload) {
   if (payload.empty()) return;
   const std::string_view bytes = text_of(payload);
   if (utf8_prefix_size(bytes) == bytes.size()) out["payload"] = bytes;
   out["payload_base64"] = absl::Base64Escape({bytes.data(), bytes.size()});
 }
 
+void write_order_ref(Writer& out, api::OrderRef ref) {
+  if (ref.event != 0) out["event"] = event_text(ref.event);
+  out["order"] = order_text(ref.order);
+  out["version"] = api::version_of(ref.order);
+}
+
+void put_lineage(Writer& out, const api::Lineage& lineage, Labels labels) {
+  if (lineage.package != 0) out["package"] = order_text(lineage.package);
+  if (lineage.from.order != 0)
+    out.object(lineage.received ? "passed_from" : "replaces",
+               [&](Writer& inner) { write_order_ref(inner, lineage.from); });
+  if (count_of(lineage.passed) == 0) return;
+  out.object("passed", [&](Writer& passed) {
+    put_places(passed, lineage.passed, labels);
+    passed["total"] = lineage.passed_total;
+  });
+}
+
 class ResultWriter {
  public:
-  ResultWriter(Stamp stamp, const api::SeatIndex* index) : stamp_(stamp), index_(index) {}
+  ResultWriter(Stamp stamp, const api::SeatIndex* index, Neighbours* neighbours)
+      : stamp_(stamp), index_(index), neighbours_(neighbours) {}
 
-  void operator()(Object& /*out*/, api::Status /*status*/) const {}
+  void operator()(Writer& /*out*/, api::Status /*status*/) const {}
 
-  void operator()(Object& out, const api::Conflict& conflict) const {
+  void operator()(Writer& out, const api::Conflict& conflict) const {
     put_seats(out, conflict.seats, {index(), conflict.revision});
   }
 
-  void operator()(Object& out, const api::Unlisted& unlisted) const {
+  void operator()(Writer& out, const api::PartRefused& refused) const {
+    out["part"] = event_text(refused.event);
+    if (refused.status == api::Status::kConflict)
+      put_seats(out, refused.conflict.seats, labels_of(refused.event, refused.conflict.revision));
+  }
+
+  void operator()(Writer& out, const api::Part& part) const {
+    out["event"] = event_text(part.event);
+    if (part.order != 0) out["order"] = order_text(part.order);
+    if (count_of(part.places) > 0)
+      put_places(out, part.places, labels_of(part.event, part.revision));
+    out["total"] = part.total;
+  }
+
+  void operator()(Writer& out, const api::Unlisted& unlisted) const {
     write_unlisted(out, unlisted, index());
   }
 
-  void operator()(Object& out, const api::Held& held) const {
-    out["hold"] = hold_text(held.hold);
+  void operator()(Writer& out, const api::Held& held) const {
+    out["hold"] = hold_letters(held.hold);
     put_places(out, held.places, {index(), held.revision});
+    put_parts(out, held.parts);
     out["total"] = held.total;
-    out["expires_at"] = time_text(stamp_.time + held.expires_in_ms);
+    out["expires_at"] = time_letters(stamp_.time + held.expires_in_ms);
   }
 
-  void operator()(Object& out, const api::Extended& extended) const {
-    out["expires_at"] = time_text(stamp_.time + extended.expires_in_ms);
+  void operator()(Writer& out, const api::Extended& extended) const {
+    out["expires_at"] = time_letters(stamp_.time + extended.expires_in_ms);
   }
 
-  void operator()(Object& out, const api::Purchased& purchased) const {
+  void operator()(Writer& out, const api::Purchased& purchased) const {
     out["order"] = order_text(purchased.order);
+    put_parts(out, purchased.parts);
     out["total"] = purchased.total;
     if (purchased.refunded.places > 0)
-      (*this)(out["refunded"].emplace_object(), purchased.refunded);
+      out.object("refunded", [&](Writer& inner) { (*this)(inner, purchased.refunded); });
   }
 
-  void operator()(Object& out, const api::OrderRefunded& refunded) const {
+  void operator()(Writer& out, const api::OrderChanged& changed) const {
+    out["charged"] = changed.charged;
+    out["repaid"] = changed.repaid;
+    out["difference"] = changed.difference();
+    if (changed.taken.order != 0)
+      out.object("taken", [&](Writer& inner) { write_order_ref(inner, changed.taken); });
+    if (changed.passed != 0)
+      out.object("passed", [&](Writer& inner) { write_order_ref(inner, {0, changed.passed}); });
+  }
+
+  void operator()(Writer& out, const api::OrderRefunded& refunded) const {
     out["order"] = order_text(refunded.order);
   }
 
-  void operator()(Object& out, const api::Refunded& refunded) const {
+  void operator()(Writer& out, const api::Refunded& refunded) const {
     out["places"] = refunded.places;
     out["amount"] = refunded.amount;
   }
 
-  void operator()(Object& out, const api::Availability& availability) const {
+  void operator()(Writer& out, const api::Availability& availability) const {
     const api::Manifest& manifest = index().manifest();
     out["sale"] = kSaleStates.at(static_cast<size_t>(availability.sale));
-    write_terms(out["terms"].emplace_object(), manifest.terms);
-    write_counts(out["total"].emplace_object(), availability.total);
+    out.object("terms", [&](Writer& inner) { write_terms(inner, manifest.terms); });
+    out.object("total", [&](Writer& inner) { write_counts(inner, availability.total); });
     put_counts(out, "sections", availability.sections, manifest.sections);
     put_counts(out, "tiers", availability.tiers, manifest.tiers);
     put_counts(out, "pools", availability.pools, manifest.pools);
     out["revision"] = availability.revision;
-    put_objects(out, "channels", availability.channels,
-                [](Object& item, const api::ChannelStock& channel) {
-                  item["name"] = utf8_only(channel.name);
+    out.objects("channels", availability.channels,
+                [](Writer& item, const api::ChannelStock& channel) {
+                  item["name"] = channel.name;
                   item["sale"] = kSaleStates.at(static_cast<size_t>(channel.sale));
                   item["free"] = channel.free;
                 });
   }
 
-  void operator()(Object& out, const api::SeatMap& map) const {
+  void operator()(Writer& out, const api::SeatMap& map) const {
     if (map.seat_count > 4 * map.states.size()) throw std::out_of_range("a seat map is cut short");
     out["cursor"] = std::to_string(map.cursor);
     out["revision"] = map.revision;
-    boost::json::string& states = out["states"].emplace_string();
-    states.resize(4 * map.states.size());
+    std::string states(4 * map.states.size(), ' ');
     char* letters = states.data();
     for (const uint8_t byte : map.states)
       letters = std::copy_n(kLettersOfByte[byte].data(), 4, letters);
-    states.resize(map.seat_count);
+    out["states"] = std::string_view(states).substr(0, map.seat_count);
     put_counts(out, "pools", map.pools, index().manifest().pools);
   }
 
   // The index is that manifest, unpacked.
-  void operator()(Object& out, const api::PackedManifest& /*packed*/) const {
-    write_manifest(out["manifest"].emplace_object(), index().manifest());
+  void operator()(Writer& out, const api::PackedManifest& /*packed*/) const {
+    out.object("manifest", [&](Writer& inner) { write_manifest(inner, index().manifest()); });
   }
 
-  void operator()(Object& out, const api::HoldInfo& hold) const {
-    out["hold"] = hold_text(hold.hold);
+  void operator()(Writer& out, const api::HoldInfo& hold) const {
+    out["hold"] = hold_letters(hold.hold);
     out["buyer"] = std::to_string(hold.buyer);
     put_places(out, hold.places, {index(), hold.revision});
     out["total"] = hold.total;
-    out["expires_at"] = time_text(hold.deadline);
+    out["expires_at"] = time_letters(hold.deadline);
   }
 
-  void operator()(Object& out, const api::Order& order) const {
-    out["order"] = order_text(order.id);
+  void operator()(Writer& out, const api::Order& order) const {
+    write_order_ref(out, {0, order.id});
     out["buyer"] = std::to_string(order.buyer);
     const std::string reference = utf8_only(order.reference);
     out["reference"] = reference;
     if (reference != order.reference) out["reference_base64"] = absl::Base64Escape(order.reference);
-    out["purchased_at"] = time_text(order.time);
+    out["purchased_at"] = time_letters(order.time);
     put_places(out, order.places, {index(), order.revision});
+    put_parts(out, order.lineage.parts);
     out["total"] = order.total;
-    Object& refunded = out["refunded"].emplace_object();
-    put_places(refunded, order.refunded, {index(), order.revision});
-    refunded["total"] = order.refunded_total;
+    out.object("refunded", [&](Writer& refunded) {
+      put_places(refunded, order.refunded, {index(), order.revision});
+      refunded["total"] = order.refunded_total;
+    });
+    put_lineage(out, order.lineage, {index(), order.revision});
     put_payload(out, order.payload);
     if (order.payload_erased) out["erased"] = true;
   }
 
-  void operator()(Object& out, const api::BuyerInfo& buyer) const {
+  void operator()(Writer& out, const api::BuyerInfo& buyer) const {
     out["places"] = buyer.places;
-    put_objects(out, "holds", buyer.holds, *this);
-    Array& orders = out["orders"].emplace_array();
-    for (const api::OrderId order : buyer.orders) orders.emplace_back(order_text(order));
+    out.objects("holds", buyer.holds, *this);
+    out.texts("orders", buyer.orders, order_text);
   }
 
-  void operator()(Object& out, const api::OrderPage& page) const {
-    put_objects(out, "orders", page.orders, *this);
+  void operator()(Writer& out, const api::OrderPage& page) const {
+    out.objects("orders", page.orders, *this);
     if (!page.orders.empty()) out["next"] = order_text(page.orders.back().id);
     out["seen"] = std::to_string(page.seen);
   }
 
-  void operator()(Object& out, const api::ChangePage& page) const {
+  void operator()(Writer& out, const api::FeedRecord& record) const {
+    if (record.event != api::kCatalogue) out["event"] = event_text(record.event);
+    out["id"] = std::to_string(record.id);
+    out["previous"] = std::to_string(record.previous);
+    out["kind"] = kRecordKinds.at(static_cast<size_t>(record.kind));
+    if (record.kind == api::RecordKind::kRestored) return;
+    out["time"] = time_letters(record.time);
+    const api::SeatIndex& labels = neighbours_->labels(record.event, record.order.revision);
+    const ResultWriter in_event(stamp_, &labels, neighbours_);
+    out.object("order", [&](Writer& inner) { in_event(inner, record.order); });
+  }
+
+  void operator()(Writer& out, const api::FeedPage& page) const {
+    if (neighbours_ == nullptr) throw std::invalid_argument("a feed needs its events' labels");
+    out.objects("records", page.records, *this);
+    out.texts("unread_groups", page.unread_groups);
+    out["receipt"] = receipt_text(page.receipt);
+  }
+
+  void operator()(Writer& out, const api::ConsumerList& list) const {
+    out.objects("consumers", list.consumers,
+                [](Writer& item, const api::Consumer& consumer) { item["name"] = consumer.name; });
+  }
+
+  void operator()(Writer& out, const api::FeedUnread& unread) const {
+    out["consumer"] = unread.consumer;
+  }
+
+  void operator()(Writer& out, const api::ChangePage& page) const {
     api::Cursor cursor = page.next - page.changes.size();
-    put_objects(out, "changes", page.changes, [&](Object& item, const api::Change& change) {
+    out.objects("changes", page.changes, [&](Writer& item, const api::Change& change) {
       write_change(item, change, ++cursor, index());
     });
     out["next"] = std::to_string(page.next);
   }
 
-  void operator()(Object& out, const api::BlockPage& page) const {
-    put_objects(out, "blocks", page.runs, [&](Object& item, const api::BlockedRun& run) {
+  void operator()(Writer& out, const api::BlockPage& page) const {
+    out.objects("blocks", page.runs, [&](Writer& item, const api::BlockedRun& run) {
       put_runs(item, {run.seats}, {index(), page.revision});
-      item["reason"] = utf8_only(run.reason);
+      item["reason"] = run.reason;
     });
-    put_objects(out, "pools", page.pools, [&](Object& item, const api::BlockedPool& blocked) {
-      item["pool"] = utf8_only(index().manifest().pools.at(blocked.pool).name);
-      item["reason"] = utf8_only(blocked.reason);
+    out.objects("pools", page.pools, [&](Writer& item, const api::BlockedPool& blocked) {
+      item["pool"] = index().manifest().pools.at(blocked.pool).name;
+      item["reason"] = blocked.reason;
     });
     if (page.runs.empty()) return;
     const api::SeatRun last = page.runs.back().seats;
     out["next"] = std::to_string(last.first + last.count);
   }
 
-  void operator()(Object& out, const api::Amended& amended) const {
+  void operator()(Writer& out, const api::Amended& amended) const {
     out["revision"] = amended.revision;
     out["added_seats"] = amended.seats;
     out["added_standing"] = amended.standing;
   }
 
-  void operator()(Object& out, const api::Covered& covered) const {
+  void operator()(Writer& out, const api::Covered& covered) const {
     out["places"] = covered.places;
     out["taken"] = covered.taken;
   }
 
-  void operator()(Object& out, const api::EventEntry& entry) const {
+  void operator()(Writer& out, const api::EventEntry& entry) const {
     out["event"] = event_text(entry.event);
-    out["name"] = utf8_only(entry.name);
+    out["name"] = entry.name;
     out["group"] = entry.group();
     out["expected_demand"] = entry.expected_demand;
     out["archived"] = entry.retired;
+    if (api::is_series(entry.event)) out["is_series"] = true;
+    if (api::is_date(entry.event)) out["series"] = event_text(api::tenant_of(entry.event));
   }
 
-  void operator()(Object& out, const api::EventPage& page) const {
-    put_objects(out, "events", page.events, *this);
+  void operator()(Writer& out, const api::EventPage& page) const {
+    out.objects("events", page.events, *this);
     if (!page.events.empty()) out["next"] = event_text(page.events.back().event);
   }
 
-  void operator()(Object& out, const api::Placement& placement) const {
+  void operator()(Writer& out, const api::Placement& placement) const {
     out["group"] = placement.group;
     out["pinned"] = placement.pinned;
     if (placement.bound_for) out["moving_to"] = *placement.bound_for;
@@ -279,7 +365,7 @@ class ResultWriter {
 
   // These stay inside the clients and the replicas.
   template <api::OneOf<api::Elsewhere, api::Located, api::GroupInfo, api::StepTaken> T>
-  void operator()(Object& /*out*/, const T& /*result*/) const {}
+  void operator()(Writer& /*out*/, const T& /*result*/) const {}
 
  private:
   [[nodiscard]] const api::SeatIndex& index() const {
@@ -288,8 +374,17 @@ class ResultWriter {
     return *index_;
   }
 
+  [[nodiscard]] Labels labels_of(api::EventId event, api::Revision revision) const {
+    if (neighbours_ == nullptr) throw std::runtime_error("the answer has another event's places");
+    return {neighbours_->labels(event, revision), revision};
+  }
+  void put_parts(Writer& out, const std::vector<api::Part>& parts) const {
+    if (!parts.empty()) out.objects("parts", parts, *this);
+  }
+
   Stamp stamp_;
   const api::SeatIndex* index_;
+  Neighbours* neighbours_;
 };
 
 template <class T>
@@ -301,15 +396,19 @@ size_t count_items(const T& part) {
   };
   if constexpr (api::OneOf<T, api::Conflict>) return api::count_of(part.seats);
   if constexpr (api::OneOf<T, api::BlockedRun>) return part.seats.count;
-  if constexpr (api::OneOf<T, api::HoldInfo, api::Change>) return api::count_of(part.places);
+  if constexpr (api::OneOf<T, api::HoldInfo, api::Change, api::Part>)
+    return api::count_of(part.places);
   if constexpr (api::OneOf<T, api::Order>) {
-    return api::count_of(part.places) + part.payload.size() / 128;
+    return api::count_of(part.places) + part.payload.size() / 128 + part.lineage.parts.size();
   }
   if constexpr (api::OneOf<T, api::Availability>) return part.sections.size();
   if constexpr (api::OneOf<T, api::SeatMap>) return part.seat_count / 256;
   if constexpr (api::OneOf<T, api::PackedManifest>) return kManyItems + 1 + part.bytes.size() / 64;
+  if constexpr (api::OneOf<T, api::Held>) return sum(part.parts);
   if constexpr (api::OneOf<T, api::BuyerInfo>) return sum(part.holds);
   if constexpr (api::OneOf<T, api::OrderPage>) return sum(part.orders);
+  if constexpr (api::OneOf<T, api::FeedRecord>) return count_items(part.order);
+  if constexpr (api::OneOf<T, api::FeedPage>) return sum(part.records);
   if constexpr (api::OneOf<T, api::ChangePage>) return sum(part.changes);
   if constexpr (api::OneOf<T, api::BlockPage>) return sum(part.runs);
   return 0;
@@ -324,28 +423,28 @@ Object make_object() {
   return object;
 }
 
-void write_stamp(Object& out, Stamp stamp) {
+void write_stamp(Writer& out, Stamp stamp) {
   out["position"] = std::to_string(stamp.position);
-  out["time"] = time_text(stamp.time);
+  out["time"] = time_letters(stamp.time);
 }
 
-void write_result(Object& out, const api::Result& result, Stamp stamp,
-                  const api::SeatIndex* index) {
-  std::visit([&](const auto& held) { ResultWriter(stamp, index)(out, held); }, result);
+void write_result(Writer& out, const api::Result& result, Stamp stamp, const api::SeatIndex* index,
+                  Neighbours* neighbours) {
+  std::visit([&](const auto& held) { ResultWriter(stamp, index, neighbours)(out, held); }, result);
   write_stamp(out, stamp);
 }
 
-void write_change(Object& out, const api::Change& change, api::Cursor cursor,
+void write_change(Writer& out, const api::Change& change, api::Cursor cursor,
                   const api::SeatIndex& index) {
   out["cursor"] = std::to_string(cursor);
   out["kind"] = kChangeKinds.at(static_cast<size_t>(change.kind));
-  out["time"] = time_text(change.time);
+  out["time"] = time_letters(change.time);
   put_runs(out, change.places.seats, {index, change.revision});
   put_standing(out, change.places.standing, {index, change.revision});
   if (change.kind == api::ChangeKind::kAmended) out["revision"] = change.revision;
   if (change.hold_number != 0) out["hold_number"] = std::to_string(change.hold_number);
   if (change.order != 0) out["order"] = order_text(change.order);
-  if (change.deadline != 0) out["expires_at"] = time_text(change.deadline);
+  if (change.deadline != 0) out["expires_at"] = time_letters(change.deadline);
   if (change.rewound_ms != 0)
     out[change.kind == api::ChangeKind::kReturned ? "returned_ms" : "rewound_ms"] =
         change.rewound_ms;
@@ -355,10 +454,31 @@ bool has_labels(const api::Result& result) {
   return std::visit(
       []<class T>(const T&) {
         return !api::OneOf<T, api::Status, api::Extended, api::Purchased, api::Refunded,
-                           api::OrderRefunded, api::Amended, api::Covered, api::EventEntry,
-                           api::EventPage, api::Placement>;
+                           api::OrderRefunded, api::OrderChanged, api::Amended, api::Covered,
+                           api::EventEntry, api::EventPage, api::Placement, api::FeedPage,
+                           api::ConsumerList, api::FeedUnread>;
       },
       result);
+}
+
+std::vector<std::pair<api::EventId, api::Revision>> neighbours_in(const api::Result& result) {
+  std::vector<std::pair<api::EventId, api::Revision>> needed;
+  if (const auto* held = std::get_if<api::Held>(&result)) {
+    for (const api::Part& part : held->parts) needed.emplace_back(part.event, part.revision);
+  }
+  if (const auto* refused = std::get_if<api::PartRefused>(&result);
+      refused != nullptr && refused->status == api::Status::kConflict) {
+    needed.emplace_back(refused->event, refused->conflict.revision);
+  }
+  if (const auto* page = std::get_if<api::FeedPage>(&result)) {
+    for (const api::FeedRecord& record : page->records) {
+      if (record.kind == api::RecordKind::kRestored) continue;
+      if (needed.empty() || needed.back().first != record.event)
+        needed.emplace_back(record.event, 0);
+      needed.back().second = std::max(needed.back().second, record.order.revision);
+    }
+  }
+  return needed;
 }
 
 size_t items_in(const api::Result& result) {

@@ -1,11 +1,12 @@
 #include "tessera/tickets/json/scalars.h"
 
 #include <absl/time/time.h>
-#include <fmt/core.h>
+#include <fmt/compile.h>
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
 #include <charconv>
+#include <chrono>
 
 #include "tessera/tickets/api/event_text.h"
 
@@ -26,27 +27,43 @@ std::optional<T> parse_number(std::string_view text, std::string_view prefix, in
   return value;
 }
 
+template <size_t kSize>
+std::string string_of(const std::array<char, kSize>& letters) {
+  return {letters.data(), kSize};
+}
+
 }  // namespace
 
-std::string event_text(api::EventId event) { return fmt::format("evt_{}", event); }
-std::string hold_text(api::HoldId hold) { return fmt::format("hold_{:016x}", hold.value); }
-std::string order_text(api::OrderId order) { return fmt::format("ord_{}", order); }
+std::string event_text(api::EventId event) { return fmt::format(FMT_COMPILE("evt_{}"), event); }
+std::string order_text(api::OrderId order) { return fmt::format(FMT_COMPILE("ord_{}"), order); }
+std::string hold_text(api::HoldId hold) { return string_of(hold_letters(hold)); }
+std::string time_text(UnixMs time) { return string_of(time_letters(time)); }
 
-std::string time_text(UnixMs time) {
+std::array<char, 21> hold_letters(api::HoldId hold) {
+  std::array<char, 21> text{"hold_"};
+  for (size_t i = 0; i < 16; ++i) text[20 - i] = "0123456789abcdef"[hold.value >> 4 * i & 15];
+  return text;
+}
+
+std::array<char, 24> time_letters(UnixMs time) {
   // Abseil's FormatTime takes several times as long, and most answers have two times.
-  const UnixMs ms = std::min(time, kLastTime);
-  const absl::CivilSecond at = absl::CivilSecond() + static_cast<int64_t>(ms / 1000);
-  std::string text = "0000-00-00T00:00:00.000Z";
-  const auto put = [&](size_t end, uint64_t number) {
-    for (; number > 0; number /= 10) text[--end] = static_cast<char>('0' + number % 10);
+  const uint64_t ms = std::min(time, kLastTime);
+  const std::chrono::year_month_day date{std::chrono::sys_days(std::chrono::days(ms / 86'400'000))};
+  std::array<char, 24> text;
+  std::ranges::copy(std::string_view("0000-00-00T00:00:00.000Z"), text.begin());
+  const auto put_pair = [&](size_t at, unsigned number) {
+    text[at] = static_cast<char>('0' + number / 10);
+    text[at + 1] = static_cast<char>('0' + number % 10);
   };
-  put(4, at.year());
-  put(7, at.month());
-  put(10, at.day());
-  put(13, at.hour());
-  put(16, at.minute());
-  put(19, at.second());
-  put(23, ms % 1000);
+  put_pair(0, static_cast<int>(date.year()) / 100);
+  put_pair(2, static_cast<int>(date.year()) % 100);
+  put_pair(5, static_cast<unsigned>(date.month()));
+  put_pair(8, static_cast<unsigned>(date.day()));
+  put_pair(11, ms / 3'600'000 % 24);
+  put_pair(14, ms / 60'000 % 60);
+  put_pair(17, ms / 1000 % 60);
+  put_pair(20, ms / 10 % 100);
+  put_pair(21, ms % 100);
   return text;
 }
 

@@ -1,6 +1,7 @@
 // The text forms of IDs and times. IDs are strings, because many JSON readers round past 2^53.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -25,6 +26,10 @@ std::string event_text(api::EventId event);  // evt_65536
 std::string hold_text(api::HoldId hold);     // hold_ and 16 hex digits
 std::string order_text(api::OrderId order);  // ord_17
 std::string time_text(UnixMs time);          // RFC 3339, in UTC, with milliseconds
+
+// The same two without an allocation.
+std::array<char, 21> hold_letters(api::HoldId hold);
+std::array<char, 24> time_letters(UnixMs time);
 
 // Empty unless the text has the form of an event's ID. Any other text is an event's name.
 std::optional<api::EventId> parse_event(std::string_view text);

@@ -148,12 +148,13 @@ MoveProblem Arrivals::unpack(api::EventId event, Residence& residence, ByteView 
                              Stamp stamp) {
   tenants::Tenant& tenant = holdings_.tenants.of(event);
   tenants::Item item;
+  api::EventId addressee = event;
   for (Reader reader(crate); !reader.done();) {
     if (!reader.get(item)) return MoveProblem::kMismatch;
     if (const auto* complete = std::get_if<tenants::Complete>(&item))
       return start(event, residence, *complete, stamp);
     if (std::holds_alternative<tenants::Whole>(item)) holdings_.group.note_arrival();
-    if (tenants::Chore chore = tenant.receive(item)) chores_.push_back(std::move(chore));
+    if (tenants::Chore chore = tenant.receive(item, addressee)) chores_.push_back(std::move(chore));
   }
   // A first read sorts all recent writes. Left until the event starts, that could be millions.
   std::ignore = holdings_.store.view()->get(stash_key(event, UINT64_MAX));

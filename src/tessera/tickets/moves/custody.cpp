@@ -32,6 +32,13 @@ uint64_t size_of(const inventory::Event& event, uint64_t requests) {
          std::max(changes, requests) * kResultBytes + orders.count() * (kOrderBytes + payload);
 }
 
+uint64_t size_of(const tenants::Tenant& tenant, uint64_t requests) {
+  uint64_t bytes = 0;
+  for (const inventory::Event* event : tenant.events())
+    bytes += size_of(*event, std::exchange(requests, 0));
+  return bytes;
+}
+
 }  // namespace
 
 Custody::Custody(state::Store& store, tenants::Group& group, ByteView secret)
@@ -414,7 +421,7 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
     if (!listed.insert(reading.event).second) return;
     const Residence known = holdings_.tenants.residence_of(reading.event);
     load.hottest.push_back({reading.event, reading.rate,
-                            size_of(*holdings_.tenants.seats_of(reading.event), reading.requests),
+                            size_of(*holdings_.tenants.find(reading.event), reading.requests),
                             known.pinned, known.bound_for});
     // Once log time has stepped back past an arrival, nothing says how long ago that was.
     if (known.arrival > 0 && known.since <= holdings_.group.time())
@@ -437,7 +444,7 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
   std::ranges::sort(events);
   for (const api::EventId event : events) {
     if (listed.size() >= 3 * kEventsInLoad) break;
-    if (sells_here(event) && !holdings_.tenants.residence_of(event).pinned)
+    if (!api::is_date(event) && sells_here(event) && !holdings_.tenants.residence_of(event).pinned)
       list({event, holdings_.meter.rate_of(event)});
   }
   return load;

@@ -22,7 +22,7 @@ void Meter::count(std::span<const Request> requests) {
   constexpr size_t kBusyStride = 8;
   const size_t stride = requests.size() < kBusyStride ? 1 : kBusyStride;
   for (size_t at = batches_++ % stride; at < requests.size(); at += stride) {
-    Dial& dial = dials_[requests[at].scope];
+    Dial& dial = dials_[api::tenant_of(requests[at].scope)];
     dial.requests += stride;
     requests_ += stride;
     dial.bytes += stride * (requests[at].command.size() + requests[at].payload_size);

@@ -43,6 +43,17 @@ Ruling rule_on(std::span<const Stake> stakes, const std::vector<GroupId>& groups
                            " is in none of the copied groups");
 }
 
+// A date is as the copy that keeps its series has it, so a ruling only makes the catalogue agree.
+std::optional<Ruling> rule_on_date(std::span<const Stake> stakes, const Ruling& series) {
+  const auto kept = std::ranges::find_if(stakes, [&](const Stake& stake) {
+    return stake.kind != Stake::kListed && stake.group == series.group;
+  });
+  const bool archived = series.archived || (kept == stakes.end() ? is_retired(stakes)
+                                                                 : kept->kind == Stake::kArchived);
+  if (archived == is_retired(stakes)) return std::nullopt;
+  return Ruling{stakes.front().event, series.group, series.epoch, archived};
+}
+
 // An event that was archived after its group was copied stays whole, but a name has only one live
 // event. That is the catalogue's, or else the newest. Both lists are in the order of their events.
 void mark_superseded(const std::vector<Stake>& stakes, std::vector<Ruling>& rulings) {
@@ -96,10 +107,17 @@ std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& 
   std::ranges::sort(stakes, {},
                     [](const Stake& stake) { return std::pair(stake.event, stake.group); });
   std::vector<Ruling> rulings;
+  Ruling series;  // Its dates follow it.
   for (size_t first = 0, end = 0; first < stakes.size(); first = end) {
     while (end < stakes.size() && stakes[end].event == stakes[first].event) ++end;
     const auto of_event = std::span(stakes).subspan(first, end - first);
-    if (needs_ruling(of_event, groups)) rulings.push_back(rule_on(of_event, groups, accept_loss));
+    if (api::is_date(stakes[first].event)) {
+      if (const auto ruling = rule_on_date(of_event, series)) rulings.push_back(*ruling);
+    } else if (needs_ruling(of_event, groups)) {
+      rulings.push_back(series = rule_on(of_event, groups, accept_loss));
+    } else {
+      series = {.group = best_of(of_event).group, .archived = is_retired(of_event)};
+    }
   }
   mark_superseded(stakes, rulings);
   return rulings;
@@ -107,9 +125,13 @@ std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& 
 
 void settle(Holdings& holdings, const std::vector<Ruling>& rulings) {
   for (const auto [event, group, epoch, archived, superseded] : rulings) {
-    holdings.catalogue.note_home(event, group, epoch);
     holdings.catalogue.set_retired(event, archived || superseded);
-    holdings.tenants.of(event).settle_in(group, epoch, archived, holdings.group.time());
+    if (!api::is_date(event)) {
+      holdings.catalogue.note_home(event, group, epoch);
+      holdings.tenants.of(event).settle_in(group, epoch, archived, holdings.group.time());
+    } else if (archived && holdings.tenants.is_live(event)) {
+      holdings.tenants.of(event).give_up_date(event, holdings.group.time());
+    }
   }
 }
 

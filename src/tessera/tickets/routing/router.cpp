@@ -4,6 +4,7 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/base/hooks.h"
+#include "tessera/base/prefetch.h"
 #include "tessera/replication/wire/strand.h"
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/api/result.h"
@@ -21,6 +22,8 @@ constexpr Duration kLeastSearchGap = 20ms;
 constexpr Duration kLeastRetryGap = 250ms;
 constexpr Duration kLongestRetryGap = 1s;
 constexpr size_t kParkedCallBytes = 200;
+// Tickets mostly come in a row, and end so too.
+constexpr uint32_t kTicketsAhead = 3;
 
 template <class T>
 std::optional<T> result_in(const channel::Completion& completion) {
@@ -46,7 +49,7 @@ Duration search_gap(Duration so_far) {
 }  // namespace
 
 api::Elsewhere Router::home_of(api::EventId scope) const {
-  const auto found = homes_.empty() ? homes_.end() : homes_.find(scope);
+  const auto found = homes_.empty() ? homes_.end() : homes_.find(api::tenant_of(scope));
   return found != homes_.end() ? found->second : api::Elsewhere{api::group_of(scope)};
 }
 
@@ -67,7 +70,8 @@ bool Router::can_reach(api::EventId scope) {
 
 void Router::submit(uint32_t ticket, channel::Call call, Instant now) {
   now_ = now;
-  if (ticket >= open_.size()) open_.resize(ticket + 1);
+  if (ticket + kTicketsAhead >= open_.size()) open_.resize(ticket + kTicketsAhead + 1);
+  prefetch(&open_[ticket + kTicketsAhead]);
   open_[ticket] = {call.scope, call.deadline, now};
   dispatch(ticket, std::move(call));
 }
@@ -133,6 +137,7 @@ void Router::hear(GroupId group) {
 }
 
 void Router::on_end(uint32_t ticket, const channel::Completion& completion) {
+  prefetch(&open_[ticket + kTicketsAhead]);
   Open& open = open_[ticket];
   open.in_channel = false;
   --groups_[open.group].open;
@@ -162,8 +167,8 @@ void Router::on_end(uint32_t ticket, const channel::Completion& completion) {
 bool Router::learn(api::EventId event, api::Elsewhere place) {
   const auto age = [](api::Elsewhere at) { return std::pair(at.epoch, !at.underway); };
   if (age(place) <= age(home_of(event))) return false;
-  homes_[event] = place;
-  if (on_move) on_move(event, place);
+  homes_[api::tenant_of(event)] = place;
+  if (on_move) on_move(api::tenant_of(event), place);
   return true;
 }
 

@@ -2,7 +2,7 @@
 
 #include <boost/mp11/algorithm.hpp>
 
-#include "tessera/tickets/tenants/show.h"
+#include "tessera/tickets/tenants/tenant.h"
 
 namespace tessera::service {
 
@@ -13,15 +13,20 @@ class Erasures {
  public:
   // Watches one write, from before it is applied.
   struct Watch {
-    Watch(const Request& watched, const tenants::Show& its_show)
-        : request(watched), show(its_show), orders_before(orders()) {}
+    Watch(const Request& watched, const tenants::Tenant& its_tenant)
+        : request(watched),
+          tenant(its_tenant),
+          show(tenant.show(request.scope)),
+          orders_before(orders()) {}
+    // It rises with any order that the write makes.
     [[nodiscard]] uint64_t orders() const {
-      return request.payload.empty() || show.seats() == nullptr
-                 ? 0
-                 : show.seats()->state().orders().count();
+      if (request.payload.empty() || show.seats() == nullptr) return 0;
+      const inventory::EventState& state = show.seats()->state();
+      return state.orders().count() + (state.series() != nullptr ? state.series()->tied_sales : 0);
     }
 
     const Request& request;
+    const tenants::Tenant& tenant;
     const tenants::Show& show;
     uint64_t orders_before;
   };
@@ -45,9 +50,12 @@ class Erasures {
              std::exchange(catalogue_has_payloads_, false);
     }
     // An event's go with their order or with the event. But a purchase that made no order, under
-    // whatever ID, may have logged one again that is erased already.
-    return !request.payload.empty() && write.orders() == write.orders_before &&
-           write.show.has_erased();
+    // whatever ID, may have logged one again that is erased already. A change's order may be in any
+    // date.
+    if (request.payload.empty() || write.orders() != write.orders_before) return false;
+    const bool is_change =
+        api::tag_of(request.command) == boost::mp11::mp_find<api::Command, api::ChangeOrder>::value;
+    return is_change ? write.tenant.has_erased() : write.show.has_erased();
   }
 
   bool due_;

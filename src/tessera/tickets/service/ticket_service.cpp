@@ -95,7 +95,7 @@ void TicketService::apply(const Request& logged, Stamp stamp, AnswerSink& sink) 
   parts.group.note_write(request);
 
   tenants::Tenant& tenant = parts.group.tenants().of(request.scope);
-  const Erasures::Watch watch(request, tenant.show(request.scope));
+  const Erasures::Watch watch(request, tenant);
   const std::optional<Bytes> unstored = parts.custody.intercept(tenant, request, stamp);
   const auto decide = [&](tenants::Turn& turn) {
     return parts.custody.decide(turn, request, stamp);

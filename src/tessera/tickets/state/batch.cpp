@@ -10,7 +10,7 @@ void Batch::append(Action action, const Key& key, ByteView value) {
   const ByteView name = key.bytes();
   TESSERA_CHECK(name.size() <= UINT16_MAX && value.size() <= UINT32_MAX);
   const size_t bytes = sizeof(Write) + name.size() + value.size();
-  uint8_t* const place = (is_bulk(text_of(name)) ? *bulk_ : arena_).allocate(bytes);
+  uint8_t* const place = (is_bulk(text_of(name)) ? *bulk_ : *arena_).allocate(bytes);
   bytes_ += bytes;
   auto* const write = new (place) Write{.next = nullptr,
                                         .number = ++size_,

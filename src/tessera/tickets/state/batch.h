@@ -25,10 +25,18 @@ class Batch {
       return {reinterpret_cast<const char*>(this + 1), key_size};
     }
     [[nodiscard]] std::string_view value() const { return {key().end(), value_size}; }
+    // For a walk along the list. Bulk values mostly have one size, so it can guess where they are.
+    void prefetch_later() const {
+      constexpr size_t kAhead = 8;
+      const size_t size = (sizeof(Write) + key_size + value_size + 7) / 8 * 8;
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): it may lie past the chunk.
+      prefetch(reinterpret_cast<void*>(reinterpret_cast<uintptr_t>(this) + kAhead * size),
+               2 * kCacheLineBytes);
+    }
   };
 
   explicit Batch(std::shared_ptr<ChunkPool> pool = std::make_shared<ChunkPool>())
-      : arena_(pool), bulk_(std::make_shared<Arena>(std::move(pool))) {}
+      : arena_(std::make_shared<Arena>(pool)), bulk_(std::make_shared<Arena>(std::move(pool))) {}
 
   void put(const Key& key, ByteView value) { append(Action::kPut, key, value); }
   void erase(const Key& key) { append(Action::kErase, key, {}); }
@@ -48,8 +56,9 @@ class Batch {
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
   [[nodiscard]] const Write* first() const { return first_; }
   [[nodiscard]] const Write* last() const { return last_; }
-  // Where the writes to kBulkTable lie. It may outlive the batch.
+  // Where the writes to kBulkTable lie, and the others. Both may outlive the batch.
   [[nodiscard]] const std::shared_ptr<Arena>& bulk() const { return bulk_; }
+  [[nodiscard]] std::shared_ptr<const Arena> arena() const { return arena_; }
   [[nodiscard]] bool shreds() const { return shreds_; }
 
   // These two are thread-safe, and consider only the first `count` writes.
@@ -66,7 +75,7 @@ class Batch {
   void append(Action action, const Key& key, ByteView value);
   void index_up_to(uint64_t count) const;
 
-  Arena arena_;
+  std::shared_ptr<Arena> arena_;
   std::shared_ptr<Arena> bulk_;
   const Write* first_ = nullptr;
   Write* last_ = nullptr;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "tessera/base/bytes.h"
 
@@ -64,8 +65,8 @@ inline bool is_bulk(std::string_view key) {
 // Reads back a number that Key::add wrote at `offset`.
 inline uint64_t number_in(ByteView key, size_t offset = 0) {
   uint64_t number = 0;
-  for (const uint8_t byte : key.subspan(offset, sizeof number)) number = number << 8 | byte;
-  return number;
+  std::memcpy(&number, key.subspan(offset, sizeof number).data(), sizeof number);
+  return __builtin_bswap64(number);
 }
 
 }  // namespace tessera::state

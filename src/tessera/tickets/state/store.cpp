@@ -12,6 +12,8 @@ namespace tessera::state {
 struct Store::Parts {
   std::shared_ptr<Backend> backend;
   std::shared_ptr<ChunkPool> pool = std::make_shared<ChunkPool>();
+  // A `finish` may keep its memory. With one pool, apply would then get the slow first touches.
+  std::shared_ptr<ChunkPool> jobs_pool = std::make_shared<ChunkPool>();
   std::shared_ptr<Batch> open = std::make_shared<Batch>(pool);
   // Each of these three views adds to the one before.
   std::shared_ptr<const View> durable = backend->view();
@@ -100,7 +102,7 @@ CheckpointJob Store::freeze(Bytes meta, std::function<void(Batch&)> finish) {
   parts.frozen = view();
   TESSERA_CHECK(!parts.committed);
   parts.committed = std::make_shared<std::atomic<bool>>(false);
-  return [backend = parts.backend, pool = parts.pool, committed = parts.committed,
+  return [backend = parts.backend, pool = parts.jobs_pool, committed = parts.committed,
           batch = std::exchange(parts.open, std::make_shared<Batch>(parts.pool)),
           meta = std::move(meta), finish = std::move(finish)] {
     Batch prepared(pool);

@@ -83,7 +83,7 @@ class Store {
   // are ordered after the batch's own, and are readable only after the job.
   [[nodiscard]] CheckpointJob freeze(Bytes meta, std::function<void(Batch&)> finish = {});
 
-  // For others whose memory turns over at checkpoints: what they give back, the job can use.
+  // For others whose memory turns over at checkpoints.
   [[nodiscard]] const std::shared_ptr<ChunkPool>& pool() const;
 
  private:

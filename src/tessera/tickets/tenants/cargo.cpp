@@ -47,9 +47,33 @@ size_t Round::replay_work_per_s() const {
   return rate_.requests_per_s * (kUsualOutcomeBytes + kRecordWeight * kUsualRecordBytes);
 }
 
-Bytes Round::pack(size_t bytes) {
+void Round::add_date(Round date) {
+  pause_ += date.pause_;
+  dates_.push_back(std::move(date));
+}
+
+Bytes Round::pack_dates(size_t bytes) {
   Bytes crate;
+  for (const api::DateNumber date : std::exchange(archived_, {}))
+    Writer(crate).put(Item{OfDate{date, true}});
+  while (!dates_.empty() && std::max(crate.size(), replay_work_) < bytes) {
+    Round& date = dates_.front();
+    const Bytes items = date.pack(bytes - std::max(crate.size(), replay_work_));
+    if (items.empty()) {
+      dates_.pop_front();
+      continue;
+    }
+    Writer(crate).put(Item{OfDate{api::date_of(date.event_)}});
+    append(crate, items);
+    replay_work_ += date.replay_work_;
+  }
+  return crate;
+}
+
+Bytes Round::pack(size_t bytes) {
   replay_work_ = 0;
+  Bytes crate = pack_dates(bytes);
+  if (!crate.empty()) return crate;
   while (std::max(crate.size(), replay_work_) < bytes) {
     if (std::exchange(whole_, false)) {
       Writer(crate).put(Item{Whole{}});

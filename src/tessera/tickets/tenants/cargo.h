@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <variant>
 
 #include "tessera/tickets/api/load.h"
@@ -33,8 +34,14 @@ struct Gone {
   ByteView suffix;
 };
 
+// The rest of the crate, up to the next of these, is for this date of the series.
+struct OfDate {
+  api::DateNumber date = 0;
+  bool archived = false;  // Nothing follows for it then.
+};
+
 // The order is the encoding, so new ones go last.
-using Item = std::variant<Pair, Whole, results::Streak, Complete, Gone>;
+using Item = std::variant<Pair, Whole, results::Streak, Complete, Gone, OfDate>;
 
 // What the event has gained since the last round. Any one thread may pack it.
 class Round {
@@ -42,6 +49,11 @@ class Round {
   Round(api::EventId event, std::shared_ptr<const state::View> view,
         const inventory::CopyUpdate& update, inventory::CopyStage stage, results::Trail trail,
         api::Rate rate, std::optional<Complete> complete);
+
+  // For a series, before the first crate. Its dates go first.
+  void add_date(Round date);
+  void add_labels(api::EventId date) { ranges_.push_front(inventory::labels_range(date)); }
+  void add_archived(api::EventId date) { archived_.push_back(api::date_of(date)); }
 
   // The next crate, which takes no further item past `bytes`, or that much replay_work. Empty at
   // the end. It may wait for the disk, and throw state::Error.
@@ -56,6 +68,7 @@ class Round {
   [[nodiscard]] bool is_last() const { return is_last_; }
 
  private:
+  Bytes pack_dates(size_t bytes);
   void pack_range(size_t bytes, Bytes& crate);
 
   api::EventId event_;
@@ -70,6 +83,8 @@ class Round {
   std::optional<Complete> complete_;
   bool is_last_;
   size_t replay_work_ = 0;
+  std::list<Round> dates_;
+  std::vector<api::DateNumber> archived_;
 };
 
 }  // namespace tessera::tenants

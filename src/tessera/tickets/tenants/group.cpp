@@ -37,6 +37,10 @@ api::Cursor newest_cursor(const Event& event) {
   return event.numbering().number_of(Numbering::kChanges, event.journal().cursor());
 }
 
+bool has_leapt(const Event* event) {
+  return event != nullptr && !event->numbering().leaps().empty();
+}
+
 // Whether it may lead to a number being given out, here or where it moves an event. What a cluster
 // does by itself must not, since a spare may idle for long.
 bool puts_spare_to_use(const Request& request) {
@@ -46,7 +50,9 @@ bool puts_spare_to_use(const Request& request) {
   if (const auto* move = std::get_if<api::MoveEvent>(&*command)) return !move->only_from;
   if (const auto* set = std::get_if<api::SetGroupState>(&*command))
     return set->state != api::GroupState::kOpen;
-  return std::visit([]<class T>(const T&) { return !api::PlacementCommand<T>; }, *command);
+  return std::visit(
+      []<class T>(const T&) { return !api::PlacementCommand<T> && !api::FeedCommand<T>; },
+      *command);
 }
 
 }  // namespace
@@ -69,6 +75,7 @@ Group::Group(state::Store& store, GroupId id, ByteView secret, ForEach for_each)
 void Group::raise_format(uint8_t format) {
   if (format > format_)
     store_.put(state::Key::global(inventory::kFormatTable), encode(format_ = format));
+  tenants_.set_format(format_);
 }
 
 uint64_t Group::skip_to(UnixMs now) {
@@ -181,7 +188,11 @@ void Group::leap(UnixMs now, bool unless_in_transit) {
 
 void Group::note_created(Event& event, uint8_t format, UnixMs now) const {
   // Its ID, or else its name, may have been that of an event that a restore lost.
-  const bool lost_id = event.id() <= own_.newest_restored;
+  // A series' IDs do not tell their age, and a date may come after a move to a newer group.
+  const bool lost_id =
+      api::in_series(event.id())
+          ? own_.leapt_at != 0 || has_leapt(tenants_.seats_of(api::tenant_of(event.id())))
+          : event.id() <= own_.newest_restored;
   if (quirk::kOnlyLostIdsLeap.in(format)) {
     if (lost_id) event.leap(now);
   } else if (lost_id || api::follows_restore(event.id())) {
@@ -205,7 +216,7 @@ std::function<void(state::Batch&)> Group::save() {
 }
 
 Checksum Group::digest() const {
-  return {catalogue_.digest().value + checksum_of(encoded()).value +
+  return {catalogue_.digest().value + consumers_.digest().value + checksum_of(encoded()).value +
           tenants_.digest_of_events().value};
 }
 

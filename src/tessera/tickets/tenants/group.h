@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/tickets/inventory/catalogue.h"
+#include "tessera/tickets/tenants/consumers.h"
 #include "tessera/tickets/tenants/tenants.h"
 
 namespace tessera::tenants {
@@ -113,6 +114,8 @@ class Group {
   api::Status create(Turn& turn, const Request& request, ByteView packed_manifest,
                      UnixMs now) const;
 
+  [[nodiscard]] api::Result read_feed(const api::ReadFeed& command, Stamp stamp) const;
+
   // Nobody may pay at a spare, so its holds do not age.
   [[nodiscard]] bool stands_still() const { return own_.spare && format_ >= kStillSpareFormat; }
   void return_still_time();
@@ -136,6 +139,7 @@ class Group {
   // set, since replicas of earlier formats compare those bytes.
   std::optional<UnixMs> still_since_;
   inventory::Catalogue catalogue_;
+  Consumers consumers_{store_};
   Tenants tenants_;
 };
 

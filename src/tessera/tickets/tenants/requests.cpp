@@ -1,7 +1,8 @@
 // Takes each command of the inventory to its rules.
 #include "tessera/tickets/inventory/corrections.h"
+#include "tessera/tickets/inventory/order_feed.h"
 #include "tessera/tickets/inventory/reads.h"
-#include "tessera/tickets/inventory/writes.h"
+#include "tessera/tickets/inventory/tied_writes.h"
 #include "tessera/tickets/tenants/group.h"
 
 namespace tessera::tenants {
@@ -9,10 +10,74 @@ namespace tessera::tenants {
 using api::Result;
 using api::Status;
 
+namespace {
+
+// Null unless it is what a series is created with.
+std::shared_ptr<const inventory::Layout> series_layout(ByteView packed_manifest) {
+  const std::optional<api::Manifest> manifest = api::unpack(packed_manifest, kKiB);
+  if (!manifest || !validate_series(*manifest).empty()) return nullptr;
+  return std::make_shared<const inventory::Layout>(*manifest, packed_manifest);
+}
+
+// Calls `use` with the rules for what may reach the event's neighbours.
+template <class Use>
+[[gnu::noinline]] auto with_neighbours(Turn& turn, const Request& request, UnixMs now, Use use) {
+  const auto neighbours = [&turn](api::EventId event) { return turn.neighbour(event); };
+  return use(inventory::TiedWrite(*turn.seats(), neighbours, turn.cipher(), request, now));
+}
+
+Result archive_event(Turn& turn, const api::Archive& command, const Request& request, UnixMs now) {
+  if (api::is_series(request.scope) && turn.tenant().events().size() > 1) return Status::kDatesLive;
+  const Status status = check_archive(*turn.seats(), quirk::as_meant(command, request.format), now);
+  if (status != Status::kOk) return status;
+  if (const auto unread = awaited_consumer(*turn.seats(), command)) return *unread;
+  with_neighbours(turn, request, now, [](inventory::TiedWrite rules) { rules.release_packages(); });
+  turn.archive();
+  return status;
+}
+
+void read_archived(state::Store& store, const Request& request, const inventory::Reply& reply) {
+  api::Command command;
+  const auto* read = parse(request, command) ? std::get_if<api::ReadManifest>(&command) : nullptr;
+  if (read == nullptr || !read->even_archived || !api::is_date(request.scope))
+    return reply.now(Status::kEventArchived);
+  reply.later([view = store.view(), date = request.scope] {
+    const Bytes labels = view->get(inventory::labels_key(date)).value_or(Bytes());
+    return labels.size() < kMaxResultBytes ? decode<Result>(labels).value_or(Status::kEventArchived)
+                                           : Status::kEventArchived;
+  });
+}
+
+template <class T>
+bool is_tied(const T& command, const inventory::Event& event) {
+  if constexpr (requires { command.replaces; }) {
+    return command.replaces != api::OrderRef{};
+  } else {
+    return event.state().has_ties();
+  }
+}
+
+template <class T>
+Result sell(Turn& turn, T& command, const Request& request, UnixMs now) {
+  const auto reaching = [&command](auto rules) { return rules.run(command); };
+  if constexpr (!requires(inventory::Write alone) { alone.run(command); }) {
+    return with_neighbours(turn, request, now, reaching);
+  } else {
+    if (is_tied(command, *turn.seats())) [[unlikely]]
+      return with_neighbours(turn, request, now, reaching);
+    return inventory::Write(*turn.seats(), turn.cipher(), request, now).run(command);
+  }
+}
+
+}  // namespace
+
 template <class T>
 Status Group::admit(const Request& request) const {
   if (request.kind != api::kKindOf<T>) return Status::kInvalid;
   if (api::OperatorCommand<T> && !request.from_operator) return Status::kForbidden;
+  if (std::same_as<T, api::ReadFeed>)
+    return request.scope == api::group_scope(id_) ? Status::kOk : Status::kInvalid;
+  if (std::same_as<T, api::Acknowledge>) return Status::kOk;  // The catalogue has a record too.
   if (api::CatalogueCommand<T> != (request.scope == api::kCatalogue)) return Status::kInvalid;
   if (api::CatalogueCommand<T> && id_ != 0) return Status::kInvalid;
   return Status::kOk;
@@ -23,6 +88,13 @@ Result Group::run(Turn& turn, T& command, const Request& request, UnixMs now) {
   leap_if_restored();
   if constexpr (std::same_as<T, api::ReserveEvent>) {
     return catalogue_.reserve(command, request.format, own_.leapt_serial, now);
+  } else if constexpr (std::same_as<T, api::AddConsumer>) {
+    return consumers_.add(command.name, now);
+  } else if constexpr (std::same_as<T, api::DropConsumer>) {
+    return consumers_.drop(command.name);
+  } else if constexpr (std::same_as<T, api::Acknowledge>) {
+    if (request.scope == api::kCatalogue) return consumers_.acknowledge(command, own_.leapt_at);
+    return turn.seats() != nullptr ? acknowledge(*turn.seats(), command) : Status::kUnknownEvent;
   } else if constexpr (api::CatalogueCommand<T>) {
     return catalogue_.run(command);
   } else if constexpr (std::same_as<T, api::CreateEvent>) {
@@ -37,14 +109,12 @@ Result Group::run(Turn& turn, T& command, const Request& request, UnixMs now) {
     }
     if (event == nullptr) return Status::kUnknownEvent;
     if constexpr (std::same_as<T, api::Archive>) {
-      const Status status = check_archive(*event, quirk::as_meant(command, request.format), now);
-      if (status == Status::kOk) turn.archive();
-      return status;
-    } else if constexpr (api::OperatorCommand<T>) {
+      return archive_event(turn, command, request, now);
+    } else if constexpr (api::OperatorCommand<T> && !std::same_as<T, api::CancelEvent>) {
       turn.reset_alarm();  // The hold time may become shorter.
       return inventory::Correction(*event, request.format, now).run(command);
     } else {
-      return inventory::Write(*event, turn.cipher(), request, now).run(command);
+      return sell(turn, command, request, now);
     }
   }
 }
@@ -56,14 +126,26 @@ Status Group::create(Turn& turn, const Request& request, ByteView packed_manifes
   // A repeat may come after the event has moved here, and a first try after its group has retired.
   const bool inherited =
       !quirk::kHeirCreatesNothing.in(request.format) && catalogue_.has_moved_to(id, id_);
-  if ((api::group_of(id) != id_ && known == nullptr && !inherited) || api::is_group_scope(id))
+  const bool knows_series = !quirk::kNoSeries.in(request.format);
+  const inventory::Event* series = nullptr;
+  if (knows_series && api::is_date(id)) {
+    series = turn.tenant().show(api::tenant_of(id)).seats();
+    if (series == nullptr) return Status::kUnknownEvent;
+  } else if ((api::group_of(id) != id_ && known == nullptr && !inherited) ||
+             api::is_group_scope(id)) {
     return Status::kInvalid;
-  std::shared_ptr<const inventory::Layout> layout = turn.layouts().get(packed_manifest);
+  }
+  std::shared_ptr<const inventory::Layout> layout = knows_series && api::is_series(id)
+                                                        ? series_layout(packed_manifest)
+                                                        : turn.layouts().get(packed_manifest);
   if (!layout || (quirk::kOnlyPlainManifests.in(request.format) && !layout->is_plain))
     return Status::kInvalid;
   if (known != nullptr)
     return layout->repeats(known->first_layout(), request.format) ? Status::kOk
                                                                   : Status::kEventExists;
+  // A package adds its dates' prices. Decimals that are only assumed could be amended later.
+  if (series != nullptr && layout->decimals != series->first_layout().decimals)
+    return Status::kInvalid;
   note_created(turn.create(std::move(layout)), request.format, now);
   return Status::kOk;
 }
@@ -82,9 +164,23 @@ Result Group::decide(Turn& turn, const Request& request, UnixMs now) {
   return std::visit(decide_on, command);
 }
 
+Result Group::read_feed(const api::ReadFeed& command, Stamp stamp) const {
+  if (command.limit == 0) return Status::kInvalid;
+  api::FeedPage page{{command.consumer}};
+  if (consumers_.lacks(command.consumer, own_.leapt_at)) {
+    api::FeedRecord& restore = page.records.emplace_back();
+    restore.id = own_.leapt_at;
+    restore.kind = api::RecordKind::kRestored;
+    page.receipt.last.push_back({api::kCatalogue, restore.id});
+  }
+  fill_page(page, tenants_, std::min(command.limit, api::kMaxItemsPerPage),
+            checksum_of(encode(stamp.position)).value);
+  return page;
+}
+
 void Group::read(const Show* show, const Request& request, Stamp stamp, AnswerSink& sink) {
   const inventory::Reply reply{stamp, sink, tenants_.answer_buffer()};
-  if (show != nullptr && show->archived()) return reply.now(Status::kEventArchived);
+  if (show != nullptr && show->archived()) return read_archived(store_, request, reply);
   api::Command command;
   if (!parse(request, command)) return reply.now(Status::kInvalid);
   const auto answer = [&]<class T>(const T& parsed) {
@@ -92,6 +188,10 @@ void Group::read(const Show* show, const Request& request, Stamp stamp, AnswerSi
       reply.now(Status::kInvalid);
     } else if (const Status status = admit<T>(request); status != Status::kOk) {
       reply.now(status);
+    } else if constexpr (std::same_as<T, api::ListConsumers>) {
+      reply.now(consumers_.list(catalogue_.roster()));
+    } else if constexpr (std::same_as<T, api::ReadFeed>) {
+      reply.now(read_feed(parsed, stamp));
     } else if constexpr (api::CatalogueCommand<T>) {
       reply.now(catalogue_.run(parsed));
     } else if (show == nullptr || show->seats() == nullptr) {
@@ -101,7 +201,8 @@ void Group::read(const Show* show, const Request& request, Stamp stamp, AnswerSi
         if (parsed.limit > 0 && has_lost(*show->seats(), parsed.after))
           return reply.now(Status::kCursorTooOld);
       }
-      inventory::Read(*show->seats(), tenants_.cipher(), reply).run(parsed);
+      const auto dates = [this](api::EventId date) { return tenants_.seats_of(date); };
+      inventory::Read(*show->seats(), dates, tenants_.cipher(), reply).run(parsed);
     }
   };
   std::visit(answer, command);

@@ -1,6 +1,7 @@
 #include "tessera/tickets/tenants/show.h"
 
 #include "tessera/base/hooks.h"
+#include "tessera/tickets/tenants/tenant.h"
 
 namespace tessera::tenants {
 namespace {
@@ -30,16 +31,21 @@ Show::Seats Show::load_seats(state::Store& store, inventory::Layouts& layouts,
 }
 
 inventory::Event& Turn::create(std::shared_ptr<const inventory::Layout> layout) {
-  show_.seats_ =
-      std::make_unique<inventory::Event>(show_.lane_->store, show_.id(), std::move(layout));
+  show_.set_seats(
+      std::make_unique<inventory::Event>(show_.lane_->store, show_.id(), std::move(layout)));
   show_.seats_->create();
-  ++show_.lane_->events;
+  tenant_.link(show_);
   show_.save_presence(Presence::kLive);
   return *show_.seats_;
 }
 
+void Show::set_seats(Seats seats) {
+  if (!api::is_date(id())) lane_->events += (seats ? 1 : 0) - (seats_ ? 1 : 0);
+  seats_ = std::move(seats);
+}
+
 void Show::drop() {
-  if (std::exchange(seats_, nullptr)) --lane_->events;
+  set_seats(nullptr);
   dormant_ = false;
   alarm_.reset();
   copying_ = nullptr;
@@ -56,12 +62,13 @@ void Show::archive() {
 
 void Show::put_to_sleep() {
   dormant_ = true;
-  save_presence(Presence::kDormant);
+  save_presence(seats_ || !api::is_date(id()) ? Presence::kDormant : Presence::kComing);
 }
 
 void Show::wake(Waking waking) {
   const auto [was, now, ages_from] = waking;
   dormant_ = false;
+  if (!seats_) return lane_->store.erase(presence_key(id()));
   save_presence(Presence::kLive);
   seats_->move_holds(was, ages_from, now);
   if (now < ages_from) seats_->move_holds(ages_from, now, now);
@@ -73,17 +80,14 @@ void Show::wake(Waking waking) {
 
 std::optional<Round> Show::ship(inventory::CopyStage stage, api::Rate rate,
                                 std::optional<Complete> complete) {
-  if (!seats_) return std::nullopt;
-  const std::optional<inventory::CopyUpdate> update = copying().sent.advance(*seats_, stage);
+  const std::optional<inventory::CopyUpdate> update =
+      seats_ ? copying().sent.advance(*seats_, stage) : inventory::CopyMark::without_seats(stage);
   // One view for both, since a checkpoint may end at any moment.
   const std::shared_ptr<const state::View> view = lane_->store.view();
   std::optional<results::Trail> trail =
       stage == inventory::CopyStage::kBulk ? results_.start_trail(view) : results_.take_trail();
   if (!update || !trail) return std::nullopt;
-  if (complete) {
-    complete->likeness = inventory::likeness_of(*seats_);
-    if (TESSERA_PLANTED("last_results_left")) trail = results::Trail(lane_->store.pool());
-  }
+  if (complete && TESSERA_PLANTED("last_results_left")) trail = results::Trail(lane_->store.pool());
   return Round(id(), view, *update, stage, std::move(*trail), rate, complete);
 }
 
@@ -104,10 +108,10 @@ Chore Show::receive(const Item& item) {
     results_.adopt(*streak);
     enlist(unswept_, lane_->unswept);
   } else if (std::holds_alternative<Whole>(item)) {
-    put_to_sleep();
     if (!copying().loaded) begin_load();
     copying_->loading.get();
-    if (!std::exchange(seats_, std::move(*copying_->loaded))) ++lane_->events;
+    set_seats(std::move(*copying_->loaded));
+    put_to_sleep();
     copying_ = nullptr;
   }
   return nullptr;

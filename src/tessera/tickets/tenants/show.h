@@ -18,6 +18,8 @@ struct Waking {
   UnixMs ages_from = now;
 };
 
+class Tenant;
+
 // One event within its tenant: its seats and its stored results. It can have results and no seats,
 // since refusals from before its creation are kept, and so are the answers of a group's own scope.
 class Show {
@@ -43,11 +45,16 @@ class Show {
   // How far a copy has come, on this replica.
   struct Copying {
     inventory::CopyMark sent;
+    std::optional<inventory::CopyStage> stage;  // That a date has reached.
     // The first thread to wait for `loading` does the work, which may outlive the group.
     std::shared_future<void> loading;
     std::shared_ptr<Seats> loaded;
     bool large = false;
   };
+
+  // Whether it has nothing but the refusals of writes from before its creation.
+  [[nodiscard]] bool is_vacant() const { return !seats_ && !archived_ && !dormant_; }
+  void set_seats(Seats seats);
 
   // Any threads may call it at once.
   static Seats load_seats(state::Store& store, inventory::Layouts& layouts, const state::View& view,
@@ -86,7 +93,7 @@ class Show {
   Seats seats_;
   std::optional<UnixMs> alarm_;  // Its other alarms in the lane are void.
   bool archived_ = false;
-  bool dormant_ = false;
+  bool dormant_ = false;  // Without seats, it is a date whose copy has begun to arrive.
   // Whether it is in the lane's list of that name.
   bool unsaved_ = false;
   bool unswept_ = false;
@@ -105,17 +112,24 @@ class Turn {
   [[nodiscard]] const inventory::HoldCipher& cipher() const { return show_.lane_->cipher; }
   [[nodiscard]] inventory::Layouts& layouts() const { return *show_.lane_->layouts; }
 
+  // A live event of the same tenant, or null.
+  [[nodiscard]] inventory::Event* neighbour(api::EventId event);
+  [[nodiscard]] const Tenant& tenant() const { return tenant_; }
+
   inventory::Event& create(std::shared_ptr<const inventory::Layout> layout);
   // For a change after which a hold may fall due sooner.
   void reset_alarm() { show_.alarm_.reset(); }
-  // Once the write has been answered, the event is archived and any move of it ends.
+  // Once the write has been answered, the event is archived. Any move ends, unless it is a date.
   void archive() { archives_ = true; }
 
  private:
   friend class Tenant;
-  explicit Turn(Show& show) : show_(show) {}
+  Turn(Tenant& tenant, Show& show) : tenant_(tenant), show_(show) {}
+  void tend_neighbours(UnixMs now);
 
+  Tenant& tenant_;
   Show& show_;
+  absl::InlinedVector<Show*, 8> neighbours_;  // That it has asked for.
   bool touched_ = false;
   bool archives_ = false;
 };

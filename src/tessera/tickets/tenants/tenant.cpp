@@ -19,11 +19,11 @@ namespace {
 
 void Tenant::apply(const Request& request, Stamp stamp, AnswerSink& sink,
                    absl::FunctionRef<api::Result(Turn&)> decide) {
-  Show& own = shows_[place_of(request.scope)];
+  Show& own = show_to_change(request.scope);
   // Its results went with it, so this goes for old IDs too, the archive's own included.
   if (own.archived_) [[unlikely]]
     return sink.answer(stamp, encode(api::Result{api::Status::kEventArchived}));
-  Turn turn(own);
+  Turn turn(*this, own);
   const auto execute = [&]() -> ByteView {
     const api::Result result = decide(turn);
     const ByteView bytes = encode_into(own.lane_->answer, result);
@@ -42,31 +42,45 @@ void Tenant::apply(const Request& request, Stamp stamp, AnswerSink& sink,
     own.results_.apply(request, stamp, sink, execute);
   }
   own.enlist(own.unswept_, own.lane_->unswept);
+  if (!turn.neighbours_.empty()) [[unlikely]]
+    turn.tend_neighbours(stamp.time);
   if (turn.archives_) [[unlikely]] {
-    own.archive();
-    call_off_move();
+    keep_labels(own);
+    archive(request.scope);
+    if (&own == &own_) call_off_move();
   } else if (turn.touched_) {
     own.tend(stamp.time);
   }
 }
 
-Show& Tenant::shipped() {
-  TESSERA_CHECK(shows_.size() == 1);
-  return shows_.front();
-}
-
 std::optional<Round> Tenant::ship(inventory::CopyStage stage, api::Rate rate) {
+  if (!own_.seats_) return std::nullopt;
   const Residence known = residence();
   std::optional<Complete> complete;
   if (known.stay == Stay::kFrozen && stage == inventory::CopyStage::kChanges)
-    complete = {
-        .frozen_at = known.frozen_at, .pinned = known.pinned || known.pin_there, .rate = rate};
-  return shipped().ship(stage, rate, complete);
+    complete = {.likeness = likeness(),
+                .frozen_at = known.frozen_at,
+                .pinned = known.pinned || known.pin_there,
+                .rate = rate};
+  std::optional<Round> round = own_.ship(stage, rate, complete);
+  if (round && dates_ && !ship_dates(stage, *round)) return std::nullopt;
+  return round;
 }
 
-bool Tenant::is_complete(const Complete& complete) {
-  const inventory::Event* copy = shipped().seats();
-  return copy != nullptr && inventory::likeness_of(*copy) == complete.likeness;
+Chore Tenant::receive(const Item& item, api::EventId& event) {
+  if (const auto* next = std::get_if<OfDate>(&item)) {
+    Show& named = show_to_change(event = api::date_id(id(), next->date));
+    if (next->archived) {
+      archive(event);
+    } else if (!named.dormant_) {
+      named.put_to_sleep();  // That is stored, so a move that fails finds it after a restart too.
+    }
+    return nullptr;
+  }
+  Show& own = show_to_change(event);
+  Chore chore = own.receive(item);
+  if (std::holds_alternative<Whole>(item)) link(own);
+  return chore;
 }
 
 void Tenant::call_off_move() {
@@ -82,23 +96,30 @@ void Tenant::settle(Residence next) {
   const Residence was = residence();
   const bool new_copy =
       next.stay == Stay::kArriving && (was.stay != Stay::kArriving || was.epoch != next.epoch);
-  for (Show& own : shows_) {
-    TESSERA_CHECK(next.stay != Stay::kHere || !own.dormant_);
-    if (was.stay != Stay::kAway && (next.stay == Stay::kAway || new_copy)) own.drop();
-    if (was.stay != Stay::kFrozen && next.stay == Stay::kFrozen) own.put_to_sleep();
+  TESSERA_CHECK(next.stay != Stay::kHere || !own_.dormant_);
+  if (was.stay != Stay::kAway && (next.stay == Stay::kAway || new_copy)) {
+    drop_dates();
+    own_.drop();
+  }
+  if (was.stay != Stay::kFrozen && next.stay == Stay::kFrozen) {
+    for (Show* show : shows()) {
+      if (show->seats_) show->put_to_sleep();
+    }
   }
   save_record(std::move(next));
 }
 
 void Tenant::resume(Residence next, Waking waking) {
   TESSERA_CHECK(next.stay == Stay::kHere);
-  for (Show& own : shows_) own.wake(waking);
+  for (Show* show : shows()) {
+    if (show->dormant_) show->wake(waking);
+  }
   save_record(std::move(next));
 }
 
 void Tenant::settle_archived(Residence next) {
   TESSERA_CHECK(next.stay == Stay::kHere);
-  for (Show& own : shows_) own.archive();
+  archive(id());
   save_record(std::move(next));
 }
 
@@ -109,7 +130,7 @@ void Tenant::settle_in(GroupId home, uint64_t epoch, bool archived, UnixMs now) 
                        .epoch = epoch,
                        .entered = epoch,
                        .pinned = known.pinned};
-  if (std::ranges::all_of(shows_, &Show::archived)) return settle(here);
+  if (own_.archived_) return settle(here);
   if (home != lane().group) {
     const Residence away{.stay = Stay::kAway, .epoch = epoch, .peer = home, .entered = epoch};
     if (TESSERA_PLANTED("backup_keeps_both")) return save_record(away);
@@ -122,7 +143,9 @@ void Tenant::settle_in(GroupId home, uint64_t epoch, bool archived, UnixMs now) 
   if (known.stay != Stay::kFrozen) return settle(here);
   TESSERA_MARK("backup thaws an event");
   // Waking writes to the feed, whose next cursors the target may have given out.
-  for (Show& own : shows_) own.seats_->leap(now);
+  for (Show* show : shows()) {
+    if (show->seats_) show->seats_->leap(now);
+  }
   resume(here, {known.frozen_at.time, known.shown({0, now}, lane().format).time});
 }
 
@@ -135,7 +158,7 @@ void Tenant::save_record(Residence next) {
     next.entered = std::max(next.entered, record_->entered);
   }
   if (record_ && record_->epoch != next.epoch) {
-    for (Show& own : shows_) own.stop_copying();
+    for (Show* show : shows()) show->stop_copying();
   }
   lane().store.put(state::Key::global(kResidencesTable).add(id()), encode(next));
   set_record(std::move(next));
@@ -152,11 +175,6 @@ void Tenant::set_record(Residence next) {
     lane().records.emplace_back(id(), *record_);
   }
   *record_ = std::move(next);
-}
-
-bool Tenant::is_vacant() const {
-  return !record_ && !api::is_group_scope(id()) &&
-         std::ranges::all_of(shows_, [](const Show& own) { return !own.seats_ && !own.archived_; });
 }
 
 }  // namespace tessera::tenants

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 
 #include "tessera/tickets/tenants/residence.h"
 #include "tessera/tickets/tenants/show.h"
@@ -9,16 +9,24 @@ namespace tessera::tenants {
 
 // What lives in one group and moves as one: its events, each with its seats and stored results, and
 // the residence that says where they are. It is their only owner, and no call takes one of the
-// three anywhere without the others. Today each has one event, whose ID it bears.
+// three anywhere without the others. It bears the ID of its own event, and a series has its dates
+// too.
 //
 // It is deterministic, and changes nothing outside itself but its lane.
 class alignas(kCacheLineBytes) Tenant {
  public:
-  Tenant(Lane& lane, api::EventId id) { shows_.emplace_back(lane, id); }
+  Tenant(Lane& lane, api::EventId id) : own_(lane, id) {}
 
-  [[nodiscard]] api::EventId id() const { return shows_.front().id(); }
-  // The event must be one of its own.
-  [[nodiscard]] const Show& show(api::EventId event) const { return shows_[place_of(event)]; }
+  [[nodiscard]] api::EventId id() const { return own_.id(); }
+  // The event must be one of its own. An unknown date gets a vacant one, which lasts at least until
+  // the next sweep. An archived series stands for all its dates.
+  [[nodiscard]] const Show& show(api::EventId event) const {
+    return api::is_date(event) ? date(event) : own_;
+  }
+  // Those that are live or dormant, in an order that differs between replicas.
+  [[nodiscard]] std::vector<const inventory::Event*> events() const;
+  // As in Show, for any of its events.
+  [[nodiscard]] bool has_erased() const;
   // Null if it has had nothing to do with moves here.
   [[nodiscard]] const Residence* record() const { return record_.get(); }
   [[nodiscard]] Residence residence() const {
@@ -38,14 +46,16 @@ class alignas(kCacheLineBytes) Tenant {
   // replica no longer has all of that. It changes nothing that another replica would have to know.
   std::optional<Round> ship(inventory::CopyStage stage, api::Rate rate);
   // While it arrives: takes an item of a round, but for the last. It may wait for the disk, and may
-  // return a chore.
-  Chore receive(const Item& item) { return shipped().receive(item); }
+  // return a chore. `event` is its own at the start of a crate, and follows the items from there.
+  Chore receive(const Item& item, api::EventId& event);
   // While it arrives: a chore that ends once its image is loaded. Null unless that may take long.
-  Chore long_load() { return shipped().long_load(); }
+  Chore long_load() { return own_.long_load(); }
   // Whether it has received all that its source had.
-  [[nodiscard]] bool is_complete(const Complete& complete);
+  [[nodiscard]] bool is_complete(const Complete& complete) const {
+    return own_.seats_ && likeness() == complete.likeness;
+  }
   // Before its event is created: takes the stored refusals of the group where it was reserved.
-  void inherit(const results::Streak& refusals) { shipped().results_.adopt_unknown(refusals); }
+  void inherit(const results::Streak& refusals) { own_.results_.adopt_unknown(refusals); }
   // Ends its move, if it has one. It must not be frozen.
   void call_off_move();
 
@@ -60,24 +70,65 @@ class alignas(kCacheLineBytes) Tenant {
   void settle_archived(Residence next);
   // For a backup's copy, whose time is `now`: it comes to rest in the group `home`.
   void settle_in(GroupId home, uint64_t epoch, bool archived, UnixMs now);
+  // For such a copy too: it archives a live date.
+  void give_up_date(api::EventId event, UnixMs now);
 
  private:
   friend class Tenants;
+  friend class Turn;
 
-  [[nodiscard]] Lane& lane() const { return *shows_.front().lane_; }
-  [[nodiscard]] size_t place_of(api::EventId event) const {
-    if (shows_.size() == 1) return 0;
-    return std::ranges::lower_bound(shows_, event, {}, &Show::id) - shows_.begin();
+  struct Dates {
+    absl::node_hash_map<api::EventId, Show> shows;
+    inventory::Series series;
+    // Spares most requests a search of `shows`.
+    std::array<const Show*, 256> recent{};
+
+    const Show*& recent_place(api::EventId event) {
+      return recent[api::date_of(event) % recent.size()];
+    }
+    void erase(api::EventId event) {
+      recent_place(event) = nullptr;
+      shows.erase(event);
+    }
+  };
+
+  [[nodiscard]] Lane& lane() const { return *own_.lane_; }
+  [[nodiscard]] const Show& date(api::EventId event) const {
+    const Show* known = dates_ ? dates_->recent_place(event) : nullptr;
+    return known != nullptr && known->id() == event ? *known : look_up_date(event);
   }
-  // The items of a round name no event, so a move can carry only one.
-  Show& shipped();
+  Show& show_to_change(api::EventId event) { return const_cast<Show&>(show(event)); }
+  // The same, or null in place of a new one.
+  Show* find_show(api::EventId event) {
+    if (!api::is_date(event) || own_.archived_) return &own_;
+    const auto found = dates().shows.find(event);
+    return found == dates_->shows.end() ? nullptr : &found->second;
+  }
+
+  // In series.cpp.
+  [[nodiscard]] Dates& dates() const;
+  [[nodiscard]] const Show& look_up_date(api::EventId event) const;
+  // By ID, so its own comes first.
+  std::vector<Show*> shows();
+  // For one that has just got its seats.
+  void link(Show& show);
+  // Comes before it is archived.
+  void keep_labels(const Show& date) const;
+  void archive(api::EventId event);
+  void drop_dates();
+  [[nodiscard]] Checksum likeness() const;
+  bool ship_dates(inventory::CopyStage stage, Round& round);
+
   void save_record(Residence next);
   void set_record(Residence next);
   // Whether it has nothing but the refusals of writes to events that do not exist.
-  [[nodiscard]] bool is_vacant() const;
+  [[nodiscard]] bool is_vacant() const {
+    return !record_ && !api::is_group_scope(id()) && own_.is_vacant();
+  }
 
   std::unique_ptr<Residence> record_;
-  absl::InlinedVector<Show, 1> shows_;  // By ID. Never empty.
+  mutable std::unique_ptr<Dates> dates_;  // Only of a series.
+  Show own_;
 };
 
 }  // namespace tessera::tenants

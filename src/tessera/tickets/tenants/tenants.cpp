@@ -40,22 +40,26 @@ void Tenants::load_seats(ForEach for_each) {
   lane_.store.view()->scan(state::Key::global(kEventsTable), {}, [&](ByteView id, ByteView value) {
     Reader reader(value);
     const auto presence = read_stored<Presence>(reader, "the list of events");
-    Show& show = show_of(place(state::number_in(id)).id());
-    show.dormant_ = presence == Presence::kDormant;
+    const EventId event = state::number_in(id);
+    Show& show = place(api::tenant_of(event)).show_to_change(event);
+    show.dormant_ = presence == Presence::kDormant || presence == Presence::kComing;
     show.archived_ = presence == Presence::kArchived;
-    if (!show.archived_) live.push_back(&show);
+    if (!show.archived_ && presence != Presence::kComing) live.push_back(&show);
     return true;
   });
   const std::shared_ptr<const state::View> saved = lane_.store.durable_view();
   // Events share only their layouts, which never change.
   for_each_stretch(for_each, live.size(), [&](size_t begin, size_t end) {
     const auto ordered =
-        saved->in_key_order({{kManifestTable, kJournalTable}, {kLeapsTable, kAdditionsTable}});
+        saved->in_key_order({{kManifestTable, kJournalTable}, {kLeapsTable, kBookmarksTable}});
     for (Show* show : std::span(live).subspan(begin, end - begin))
       show->seats_ = Show::load_seats(lane_.store, *lane_.layouts, *ordered, show->id());
   });
-  lane_.events = live.size();
-  for (Show* show : live) show->set_alarm(0);
+  for (Show* show : live) {
+    lane_.events += api::is_date(show->id()) ? 0 : 1;
+    show->set_alarm(0);
+    of(show->id()).link(*show);
+  }
 }
 
 Tenant& Tenants::place(EventId event) {
@@ -66,19 +70,15 @@ Tenant& Tenants::place(EventId event) {
 
 Tenant& Tenants::add(EventId event) {
   Tenant& tenant = place(event);
-  for (Show& show : tenant.shows_) show.results_.reload();
+  tenant.own_.results_.reload();
   return tenant;
 }
 
-Show& Tenants::show_of(EventId event) {
-  Tenant& tenant = of(event);
-  return tenant.shows_[tenant.place_of(event)];
-}
+Show& Tenants::show_of(EventId event) { return of(event).show_to_change(event); }
 
 Show* Tenants::find_show(EventId event) const {
-  const auto found = all_.find(event);
-  if (found == all_.end()) return nullptr;
-  return &found->second->shows_[found->second->place_of(event)];
+  const auto found = all_.find(api::tenant_of(event));
+  return found == all_.end() ? nullptr : found->second->find_show(event);
 }
 
 const Residence* Tenants::record_of(EventId event) const {
@@ -105,6 +105,10 @@ std::vector<EventId> Tenants::events_that(bool (*fits)(const Show&)) const {
   std::vector<EventId> ids;
   for (const auto& [id, tenant] : all_) {
     if (fits(tenant->show(id))) ids.push_back(id);
+    if (!tenant->dates_) continue;
+    for (const auto& [date, show] : tenant->dates_->shows) {
+      if (fits(show)) ids.push_back(date);
+    }
   }
   return ids;
 }
@@ -122,7 +126,8 @@ bool Tenants::has_erased() const {
 }
 
 void Tenants::renumber(absl::FunctionRef<void(inventory::Event&, bool)> leap) {
-  for (const EventId id : events()) leap(*show_of(id).seats_, in_transit().contains(id));
+  for (const EventId id : events())
+    leap(*show_of(id).seats_, in_transit().contains(api::tenant_of(id)));
 }
 
 // These two are sums, since the table's order differs between replicas.

@@ -21,12 +21,12 @@ class Tenants {
   // The event's tenant, which is a vacant one if the group knows nothing of it. It lasts at least
   // until the next `sweep`. A new one may wait for the disk.
   [[nodiscard]] Tenant& of(api::EventId event) {
-    const auto found = all_.find(event);
-    return found != all_.end() ? *found->second : add(event);
+    const auto found = all_.find(api::tenant_of(event));
+    return found != all_.end() ? *found->second : add(api::tenant_of(event));
   }
   // The same, or null in place of a new one.
   [[nodiscard]] const Tenant* find(api::EventId event) const {
-    const auto found = all_.find(event);
+    const auto found = all_.find(api::tenant_of(event));
     return found != all_.end() ? found->second.get() : nullptr;
   }
 
@@ -39,6 +39,7 @@ class Tenants {
 
   // Those that are live, or dormant.
   [[nodiscard]] std::vector<api::EventId> events() const;
+  // A series counts as one.
   [[nodiscard]] size_t event_count() const { return lane_.events; }
   [[nodiscard]] std::vector<api::EventId> archived_events() const;
   [[nodiscard]] const auto& records() const { return lane_.records; }

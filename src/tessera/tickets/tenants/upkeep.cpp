@@ -7,7 +7,7 @@ namespace {
 // A longer command is not one of the common ones, and not worth decoding twice.
 constexpr size_t kMaxLookaheadBytes = 160;
 // Enough cache misses to keep the memory busy, and few enough lines to stay in the cache.
-constexpr size_t kEventsExpiredTogether = 32;
+constexpr size_t kEventsExpiredTogether = 16;
 constexpr size_t kEventsFlushedAhead = 4;
 // A step of a sweep ends with the event in which it passes this many clients.
 constexpr size_t kClientsPerStep = 2048;
@@ -24,10 +24,11 @@ void Tenants::expect(std::span<const Request> requests) {
     if (tenant != nullptr && request.kind != RequestKind::kRead)
       expected_.emplace_back(&request, tenant);
   }
+  for (const auto& [request, tenant] : expected_)
+    tenant->show(request->scope).results_.prefetch_caller(*request);
   api::Command command;
   for (const auto& [request, tenant] : expected_) {
     const Show& show = tenant->show(request->scope);
-    show.results_.prefetch_caller(*request);
     if (show.seats_ && request->command.size() <= kMaxLookaheadBytes && parse(*request, command))
       lane_.lookahead.add(*show.seats_, request->scope, command);
   }
@@ -49,12 +50,15 @@ bool Tenants::gather_due(UnixMs now) {
 }
 
 void Tenants::expire_holds(UnixMs now) {
-  // Each round expires one hold in each of several events.
+  // Each round expires a few holds in each of several events.
   while (gather_due(now)) {
     for (const Show* show : due_) lane_.lookahead.add_expiry(*show->seats_);
-    lane_.lookahead.run();
+    const size_t each = 2 * kEventsExpiredTogether / due_.size();
+    lane_.lookahead.run_expiries(now, each);
     std::erase_if(due_, [&](Show* show) {
-      if (show->seats_->expire_one(now)) return false;
+      size_t expired = 0;
+      while (expired < each && show->seats_->expire_one(now)) ++expired;
+      if (expired == each) return false;
       show->tend(now);
       return true;
     });
@@ -93,7 +97,7 @@ std::function<void(state::Batch&)> Tenants::save() {
   const auto listed = [&](size_t at) { return changed[std::min(at, changed.size() - 1)]; };
   const auto show_at = [&](size_t at) -> Show& {
     const auto [id, tenant] = listed(at);
-    return tenant->shows_[tenant->place_of(id)];
+    return tenant->show_to_change(id);
   };
   for (size_t at = 0; at < changed.size(); ++at) {
     prefetch(listed(at + 3 * kEventsFlushedAhead).second);
@@ -117,8 +121,9 @@ void Tenants::sweep(UnixMs now) {
     passed += 1 + show.results_.resident_clients();
     show.results_.sweep();
     show.unswept_ = false;
-    const bool vacant = of(id).is_vacant();
-    if (vacant && show.results_.unload()) {
+    const Tenant& tenant = of(id);
+    const bool vacant = !api::is_date(id) && tenant.is_vacant();
+    if (vacant && !tenant.dates_ && show.results_.unload()) {
       all_.erase(id);
     } else if (vacant || show.results_.resident_clients() > 0) {
       show.enlist(show.unswept_, lane_.unswept);

@@ -50,27 +50,46 @@ void put_given(Object& out, std::string_view name, const std::optional<T>& value
   if (value) out[name] = *value;
 }
 
-void put(Object& out, const api::HoldSeats& command) {
+void put_holder(Object& out, const auto& command) {
   put_channel(out, command.channel);
   out["buyer"] = std::to_string(command.buyer);
+  if (command.replaces.order != 0) out["replaces"] = json::order_text(command.replaces.order);
+  if (command.replaces.event != 0) out["replaces_event"] = json::event_text(command.replaces.event);
+}
+
+void put(Object& out, const api::HoldSeats& command) {
+  put_holder(out, command);
   put(out, command.seats);
   put(out, command.standing);
 }
 
+void put(Object& out, const api::Best& best) {
+  out["count"] = best.count;
+  put_given(out, "section", best.section);
+  put_given(out, "tier", best.tier);
+  out["allow_split"] = best.allow_split;
+}
+
 void put(Object& out, const api::HoldBest& command) {
-  put_channel(out, command.channel);
-  out["buyer"] = std::to_string(command.buyer);
-  out["count"] = command.count;
-  if (command.section) out["section"] = *command.section;
-  if (command.tier) out["tier"] = *command.tier;
-  out["allow_split"] = command.allow_split;
+  put_holder(out, command);
+  put(out, api::Best{command.count, command.section, command.tier, command.allow_split});
   put(out, command.standing);
 }
 
 void put(Object& out, const api::HoldStanding& command) {
-  put_channel(out, command.channel);
-  out["buyer"] = std::to_string(command.buyer);
+  put_holder(out, command);
   put(out, command.standing);
+}
+
+void put(Object& out, const api::HoldPackage& command) {
+  out["buyer"] = std::to_string(command.buyer);
+  json::put_objects(out, "parts", command.parts, [](Object& item, const api::Wish& wish) {
+    item["event"] = json::event_text(wish.event);
+    put_channel(item, wish.channel);
+    wish.best ? put(item, *wish.best) : put(item, wish.seats);
+    put(item, wish.standing);
+  });
+  if (command.same_seats) put(out["same_seats"].emplace_object(), *command.same_seats);
 }
 
 void put(Object& out, const api::Extend& command) {
@@ -90,6 +109,18 @@ void put(Object& out, const api::Purchase& command) {
 void put(Object& out, const api::Refund& command) {
   out["order"] = json::order_text(command.order);
   put(out, command.part);
+  put_channel(out, command.channel);
+}
+
+void put(Object& out, const api::ChangeOrder& command) {
+  out = {{"order", json::order_text(command.order)},
+         {"reference", json::utf8_only(command.reference)}};
+  put(out["give_up"].emplace_object(), std::optional(command.give_up));
+  put_channel(out, command.channel);
+  if (command.hold) out["hold"] = json::hold_text(*command.hold);
+  if (command.hold_event != 0) out["hold_event"] = json::event_text(command.hold_event);
+  put(out["pass_on"].emplace_object(), std::optional(command.pass));
+  if (command.to) out["to"] = std::to_string(*command.to);
 }
 
 void put(Object& out, const api::CreateEvent& command) {
@@ -132,6 +163,7 @@ void put(Object& out, const api::SetAside& command) {
   put_channel(out, command.channel);
   put(out, command.seats);
   put(out, command.areas);
+  if (command.allow_empty) out["allow_empty"] = true;
   json::put_objects(out, "standing", command.standing, [](Object& item, api::Share share) {
     item = {{"pool", share.pool}, {"count", share.count}};
   });
@@ -166,6 +198,8 @@ void put(Object& out, const api::Archive& command) {
 void put(Object& out, const api::ReserveEvent& command) {
   out = {{"name", json::utf8_only(command.name)}, {"expected_demand", command.expected_demand}};
   if (command.group) out["group"] = *command.group;
+  if (command.is_series) out["is_series"] = true;
+  if (command.series != 0) out["series"] = json::event_text(command.series);
 }
 
 void put(Object& out, const api::MoveEvent& command) {
@@ -194,6 +228,19 @@ void put(Object& out, const api::AvoidGroups& command) {
 }
 
 void put(Object& out, const api::MoveStep& command) { out["bytes"] = command.step.size(); }
+
+void put(Object& out, const api::AddConsumer& command) {
+  out["consumer"] = json::utf8_only(command.name);
+}
+
+void put(Object& out, const api::DropConsumer& command) {
+  out["consumer"] = json::utf8_only(command.name);
+}
+
+void put(Object& out, const api::Acknowledge& command) {
+  out = {{"consumer", json::utf8_only(command.consumer.name)},
+         {"through", std::to_string(command.through)}};
+}
 
 void put(Object& out, const api::RetireEvent& command) {
   out["event"] = json::event_text(command.event);

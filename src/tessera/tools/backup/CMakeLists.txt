@@ -1,1 +1,2 @@
-tessera_module(backup USES admin client cluster rocks service storage PRIVATE_LIBS fmt::fmt)
+tessera_module(backup USES admin client cluster rocks service storage
+               PRIVATE_LIBS fmt::fmt PkgConfig::sodium)

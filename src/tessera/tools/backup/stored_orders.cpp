@@ -15,14 +15,14 @@ namespace {
 // Reads one event directly, so that one which is frozen for a move answers too.
 class EventReader final : private AnswerSink {
  public:
-  EventReader(const inventory::Event& event, const inventory::HoldCipher& cipher,
-              state::Backend& backend)
-      : event_(event), cipher_(cipher), backend_(backend) {}
+  EventReader(const tenants::Tenants& tenants, api::EventId event, state::Backend& backend)
+      : tenants_(tenants), event_(*tenants.seats_of(event)), backend_(backend) {}
 
   template <class Result, class Command>
   Result read(const Command& command) {
     Bytes buffer;
-    inventory::Read(event_, cipher_, {{}, *this, buffer}).run(command);
+    const auto dates = [&](api::EventId date) { return tenants_.seats_of(date); };
+    inventory::Read(event_, dates, tenants_.cipher(), {{}, *this, buffer}).run(command);
     const std::optional<api::Result> result = decode<api::Result>(result_);
     // A page that begins with a damaged payload is refused. This throws what that read has found.
     if (!result) backend_.verify();
@@ -33,8 +33,8 @@ class EventReader final : private AnswerSink {
   void answer(Stamp /*stamp*/, ByteView result) override { result_ = copy_of(result); }
   void defer(LateAnswer late) override { result_ = late().result; }
 
+  const tenants::Tenants& tenants_;
   const inventory::Event& event_;
-  const inventory::HoldCipher& cipher_;
   state::Backend& backend_;
   Bytes result_;
 };
@@ -72,7 +72,7 @@ void read_stored_orders(const std::filesystem::path& folder, ByteView secret,
   service::TicketService service(backend, identity->owner.group, secret);
   const tenants::Tenants& tenants = service.custody().holdings().tenants;
   for (const api::EventId event : tenants.events()) {
-    EventReader reader(*tenants.seats_of(event), tenants.cipher(), *backend);
+    EventReader reader(tenants, event, *backend);
     read_event(reader, event, take);
   }
 }

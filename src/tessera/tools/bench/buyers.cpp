@@ -27,7 +27,9 @@ Buyers::Buyers(const workload::Workload& workload, const workload::Popularity& p
                             workload.after_hold.abandon})),
       section_(workload::zipf_shares(workload.inventory.sections, workload.traffic.section_zipf)),
       party_size_(workload.traffic.party_size),
-      payload_bytes_(workload.traffic.payload_bytes) {
+      payload_bytes_(workload.traffic.payload_bytes),
+      package_dates_(workload.tour ? workload.tour->package_dates
+                                   : std::vector<workload::Pair>{{1, 1}}) {
   orders_.reserve(kMaxKnownOrders);
 }
 
@@ -35,8 +37,8 @@ Request Buyers::next(Duration at) {
   if (random_.chance(workload_.traffic.repeat_share)) {
     if (const std::optional<Request> request = repeat(at)) return *request;
   }
-  const bool due = !follow_ups_.empty() && follow_ups_.top().due <= at;
-  Request request = due ? follow_up() : fresh(at);
+  const std::optional<FollowUp> due = follow_ups_.take(at);
+  Request request = due ? follow_up(*due) : fresh(at);
   request.payload_seed = random_.next();
   request.payload_bytes = payload_bytes_.draw(random_);
   return request;
@@ -71,15 +73,16 @@ void Buyers::alter(Request& request) {
   }
 }
 
-Request Buyers::follow_up() {
-  const FollowUp due = follow_ups_.top();
-  follow_ups_.pop();
+Request Buyers::follow_up(const FollowUp& due) {
   ledger_.close(due.event);
   return {.event = due.event,
           .subject = due.subject,
+          .second = due.second,
           .slot = due.slot,
+          .first_seat = due.first_seat,
           .places = due.places,
-          .op = due.op};
+          .op = due.op,
+          .date = due.date};
 }
 
 Request Buyers::fresh(Duration at) {
@@ -94,7 +97,20 @@ Request Buyers::fresh(Duration at) {
                         : 1 + traffic.bot_users + random_.below(people);
   request.places = party_size_.draw(random_);
   if (request.op == Op::kHoldSeats) choose_seats(request);
+  if (workload_.tour && request.op == Op::kHoldBest &&
+      random_.chance(workload_.tour->package_share))
+    make_package(request, *workload_.tour);
   return request;
+}
+
+// The dates have consecutive numbers, in the order of their slots.
+void Buyers::make_package(Request& request, const workload::Tour& tour) {
+  const uint32_t events = workload_.inventory.all_events();
+  request.op = random_.chance(tour.same_seats_share) ? Op::kHoldSameSeats : Op::kHoldPackage;
+  request.dates = std::min<uint32_t>(package_dates_.draw(random_), events);
+  request.date = api::date_of(lineup_[std::min(request.slot, events - request.dates)]);
+  request.slot = events;
+  request.event = lineup_[events];
 }
 
 void Buyers::choose_seats(Request& request) {
@@ -120,19 +136,17 @@ void Buyers::choose_order(Request& request) {
   }
 }
 
-void Buyers::sent(const Request& request, Duration at) {
-  if (!request.writes() || request.repeat) return;
-  if (random_.chance(workload_.traffic.repeat_share * kSamplesPerRepeat)) {
-    earlier_.push_back({at, request});
-  }
+bool Buyers::sent(const Request& request, Duration at) {
+  const bool sampled = request.writes() && !request.repeat &&
+                       random_.chance(workload_.traffic.repeat_share * kSamplesPerRepeat);
+  if (sampled) earlier_.push_back({at, request});
+  return sampled;
 }
 
 void Buyers::answered(const Request& request, const api::Result& result, Duration at) {
   if (request.repeat) return;
   if (const auto* held = std::get_if<api::Held>(&result)) {
-    const uint32_t choice = after_hold_.draw(random_);
-    if (choice < 2)
-      think(request, choice == 0 ? Op::kPurchase : Op::kRelease, held->hold.value, at);
+    on_held(request, *held, at);
   } else if (const auto* purchased = std::get_if<api::Purchased>(&result)) {
     ledger_.add_sold(request.event, request.places);
     const KnownOrder known{request.event, request.slot, purchased->order};
@@ -141,6 +155,7 @@ void Buyers::answered(const Request& request, const api::Result& result, Duratio
     } else {
       orders_[random_.below(orders_.size())] = known;
     }
+    if (workload_.tour && consider_change(request, purchased->order, *workload_.tour, at)) return;
     if (random_.chance(workload_.after_hold.refund_share)) {
       think(request, Op::kRefund, purchased->order, at);
     }
@@ -149,10 +164,41 @@ void Buyers::answered(const Request& request, const api::Result& result, Duratio
   }
 }
 
+void Buyers::on_held(Request request, const api::Held& held, Duration at) {
+  if (request.op == Op::kHoldForExchange) {
+    request.slot = request.date - api::date_of(lineup_.front());
+    request.date = api::date_of(std::exchange(request.event, lineup_[request.slot]));
+    const api::OrderId order = std::exchange(request.second, held.hold.value);
+    return think(request, Op::kExchange, order, at);
+  }
+  if (!held.places.seats.empty()) {
+    request.second = request.subject;
+    request.first_seat = held.places.seats.front().first;
+  }
+  const uint32_t choice = after_hold_.draw(random_);
+  if (choice < 2) think(request, choice == 0 ? Op::kPurchase : Op::kRelease, held.hold.value, at);
+}
+
+bool Buyers::consider_change(Request bought, api::OrderId order, const workload::Tour& tour,
+                             Duration at) {
+  if (bought.second == 0) return false;
+  if (random_.chance(tour.transfer_share)) {
+    bought.second = 1 + random_.below(workload_.users);
+    think(bought, Op::kTransfer, order, at);
+    return true;
+  }
+  if (!random_.chance(tour.exchange_share)) return false;
+  bought.slot = popularity_.draw(at, random_);
+  bought.date = api::date_of(std::exchange(bought.event, lineup_[bought.slot]));
+  const api::BuyerId buyer = std::exchange(bought.second, order);
+  think(bought, Op::kHoldForExchange, buyer, at);
+  return true;
+}
+
 void Buyers::think(const Request& after, Op op, uint64_t subject, Duration at) {
   ledger_.open(after.event, after.slot);
-  follow_ups_.push({at + random_.within(workload_.after_hold.think), after.event, subject,
-                    after.slot, after.places, op});
+  follow_ups_.add({at + random_.within(workload_.after_hold.think), after.event, subject,
+                   after.second, after.slot, after.first_seat, after.places, after.date, op});
 }
 
 }  // namespace tessera::bench

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <deque>
-#include <queue>
 
 #include "tessera/tickets/api/result.h"
+#include "tessera/tools/bench/agenda.h"
 #include "tessera/tools/bench/ledger.h"
 #include "tessera/tools/workload/popularity.h"
 
@@ -18,8 +18,8 @@ class Buyers {
          const Lineup& lineup, Ledger& ledger, workload::Random random);
 
   Request next(Duration at);
-  // Takes each request once it has its ID.
-  void sent(const Request& request, Duration at);
+  // Takes each request once it has its ID. Returns whether a later one may repeat that.
+  bool sent(const Request& request, Duration at);
   void answered(const Request& request, const api::Result& result, Duration at);
 
  private:
@@ -30,10 +30,12 @@ class Buyers {
     Duration due;
     api::EventId event;
     uint64_t subject;
+    uint64_t second;
     uint32_t slot;
+    api::SeatNumber first_seat;
     uint16_t places;
+    api::DateNumber date;
     Op op;
-    bool operator<(const FollowUp& other) const { return due > other.due; }
   };
   struct Earlier {
     Duration at;
@@ -47,10 +49,14 @@ class Buyers {
 
   std::optional<Request> repeat(Duration at);
   void alter(Request& request);
-  Request follow_up();
+  Request follow_up(const FollowUp& due);
   Request fresh(Duration at);
   void choose_seats(Request& request);
   void choose_order(Request& request);
+  void make_package(Request& request, const workload::Tour& tour);
+  void on_held(Request request, const api::Held& held, Duration at);
+  // Returns whether the buyer will.
+  bool consider_change(Request bought, api::OrderId order, const workload::Tour& tour, Duration at);
   void think(const Request& after, Op op, uint64_t subject, Duration at);
 
   const workload::Workload& workload_;
@@ -63,8 +69,9 @@ class Buyers {
   workload::Weighted section_;
   workload::WeightedValues party_size_;
   workload::WeightedValues payload_bytes_;
-  std::priority_queue<FollowUp> follow_ups_;  // Bounded by the rate times the time to think.
-  std::deque<Earlier> earlier_;               // A sample of the writes that are young enough.
+  workload::WeightedValues package_dates_;
+  Agenda<FollowUp> follow_ups_;  // Bounded by the rate times the time to think.
+  std::deque<Earlier> earlier_;  // A sample of the writes that are young enough.
   std::vector<KnownOrder> orders_;
 };
 

@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -17,15 +18,15 @@ namespace {
 
 // At high rates the thread takes arrivals in steps of this, or it would never sleep. The delay
 // counts towards each request's wait.
-constexpr Duration kStep = 150us;
+constexpr Duration kStep = 250us;
 // A thread that is behind still reads its sockets after this many requests.
 constexpr size_t kMaxOffersPerTurn = 512;
 // Low enough that settling does not overload the cluster again.
 constexpr size_t kMaxSettling = 1024;
 constexpr Duration kMailInterval = 50ms;
 
-// Leaves a thread idle most of the time, even with small datagrams.
-constexpr double kRatePerThread = 25'000;
+// Leaves a thread idle most of the time. More threads would each wake as often, for less work.
+constexpr double kRatePerThread = 50'000;
 constexpr double kHttpRatePerThread = 20'000;
 // Below this rate from one client to one group, most requests leave alone, at five times the cost.
 constexpr double kLoneRatePerChannel = 400;
@@ -35,6 +36,12 @@ constexpr double kClientsPerThread = 64;
 
 double sum_of(const std::vector<double>& shares) {
   return std::accumulate(shares.begin(), shares.end(), 0.0);
+}
+
+std::string host_name() {
+  utsname names{};
+  uname(&names);
+  return names.nodename;
 }
 
 uint64_t thread_cpu_us() {
@@ -76,8 +83,11 @@ std::vector<Part> divide_load(const Plan& plan, unsigned cores) {
       plan.gateways.urls.empty() ? std::max({rate / kRatePerThread, lone_rate / kLoneRatePerThread,
                                              mine.size() / kClientsPerThread})
                                  : rate / kHttpRatePerThread));
-  const size_t threads = plan.threads > 0 ? std::min<size_t>(plan.threads, mine.size())
-                                          : std::min({needed, mine.size() / 2, size_t{cores} / 2});
+  // A lone client needs a companion, so it gets a thread only if two would be too much for one.
+  const size_t least_clients = 2 * rate / mine.size() > kRatePerThread ? 1 : 2;
+  const size_t threads = plan.threads > 0
+                             ? std::min<size_t>(plan.threads, mine.size())
+                             : std::min({needed, mine.size() / least_clients, size_t{cores} / 2});
   std::vector<Part> parts(std::max<size_t>(threads, 1));
   std::vector<double> loads(parts.size());
   for (const double share : mine) {
@@ -87,6 +97,7 @@ std::vector<Part> divide_load(const Plan& plan, unsigned cores) {
   }
 
   for (size_t i = 0; i < parts.size(); ++i) {
+    parts[i].thread = i;
     parts[i].stream = i * plan.share.count + plan.share.rank + 1;
   }
   return parts;
@@ -102,7 +113,10 @@ class Driver::Loop {
         arrivals_(plan.workload, plan.rate_per_s * sum_of(part.client_shares), fork_random()),
         recorder_(spool),
         buyers_(plan.workload, popularity, lineup_, ledger_, fork_random()),
-        flights_(plan, part.client_shares, {buyers_, ledger_, tally_, recorder_}, fork_random()) {}
+        flights_(plan, part.client_shares, {buyers_, ledger_, tally_, recorder_}, fork_random()) {
+    tally_.generators.push_back(
+        {.host = host_name(), .share = plan.share.rank, .thread = part.thread});
+  }
 
   Tally run() {
     net::sharpen_timers();
@@ -110,7 +124,7 @@ class Driver::Loop {
     if (!await_start()) return {};
     const uint64_t cpu_before_us = thread_cpu_us();
     offer_load();
-    tally_.cpu_us = thread_cpu_us() - cpu_before_us;
+    tally_.generators[0].cpu_us = thread_cpu_us() - cpu_before_us;
     flights_.web_tier().report(tally_);
     settle_the_rest();
     recorder_.flush();
@@ -143,7 +157,7 @@ class Driver::Loop {
       if (plan_.end_load.stop_requested()) next_arrival = kNever;
       if (next_arrival <= now) next_step = now + kStep;
       for (size_t i = 0; i < kMaxOffersPerTurn && next_arrival <= now; ++i) {
-        tally_.lag.add(now - next_arrival);
+        tally_.generators[0].count(next_arrival - start_, now - next_arrival);
         flights_.offer(buyers_.next(next_arrival - start_), next_arrival, now);
         // By now the run is void, and offering the rest could take any time.
         next_arrival = now > end + 2 * kMaxLag ? kNever : draw_arrival();

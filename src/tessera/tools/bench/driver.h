@@ -14,6 +14,7 @@ namespace tessera::bench {
 // One thread's part of the load.
 struct Part {
   uint32_t stream = 0;                // Differs between all the threads of a run.
+  uint32_t thread = 0;                // Within its process, from 0.
   std::vector<double> client_shares;  // Of the whole rate.
 };
 

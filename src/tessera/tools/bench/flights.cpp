@@ -1,6 +1,7 @@
 #include "tessera/tools/bench/flights.h"
 
 #include "tessera/base/codec.h"
+#include "tessera/base/prefetch.h"
 #include "tessera/tools/bench/recording.h"
 #include "tessera/tools/workload/payload.h"
 
@@ -16,7 +17,7 @@ constexpr size_t kPrefetchAhead = 8;
 // two are equal, and their seeds say that without another pass over the bytes.
 Checksum payload_mark(const Request& request, ByteView payload) {
   if (payload.empty()) return {};
-  return request.op == Op::kPurchase ? checksum_of(payload) : Checksum{request.payload_seed};
+  return request.keeps_payload() ? checksum_of(payload) : Checksum{request.payload_seed};
 }
 
 }  // namespace
@@ -32,7 +33,12 @@ Flights::Flights(const Plan& plan, const std::vector<double>& client_shares, Lin
                     : make_http_tier(plan, client_shares, workload::Random(random_.next()),
                                      links.tally.gateways)) {
   web_tier_->prepare();
+  newest_.resize(web_tier_->size() * plan.cluster.groups.size());
   if (traffic_.client_max_in_flight) backlogs_.resize(web_tier_->size());
+}
+
+void Flights::fetch(FlightId id) const {
+  prefetch(&flights_[id], sizeof(Flight) + kCacheLineBytes - 1);
 }
 
 Flights::FlightId Flights::open(const Request& request, Instant intended, bool settling) {
@@ -42,6 +48,7 @@ Flights::FlightId Flights::open(const Request& request, Instant intended, bool s
   }
   const FlightId id = free_.back();
   free_.pop_back();
+  if (!free_.empty()) fetch(free_.back());
   flights_[id] = {
       .request = request, .intended = intended, .last_ended = intended, .settling = settling};
   ++(settling ? settling_ : offered_open_);
@@ -73,16 +80,33 @@ void Flights::dispatch(FlightId id, uint16_t client, Instant now) {
   }
 }
 
+// Its memory was last used a round trip ago, so it is fetched into the cache one request ahead.
+Bytes Flights::make_payload(const Request& request) {
+  Bytes payload = std::exchange(next_payload_, {});
+  next_payload_.reserve(request.payload_bytes);
+  prefetch(next_payload_.data(), request.payload_bytes);
+  payload.resize(request.payload_bytes);
+  workload::fill_payload(traffic_.payload_kind, request.payload_seed, payload);
+  return payload;
+}
+
 void Flights::send(FlightId id, uint16_t client, Instant now, Duration timeout) {
   Flight& flight = flights_[id];
   Request& request = flight.request;
   client::Request call{.event = request.event,
                        .command = request.command(),
-                       .payload = Bytes(request.payload_bytes),
+                       .payload = make_payload(request),
                        .timeout = timeout};
-  workload::fill_payload(traffic_.payload_kind, request.payload_seed, call.payload);
   flight.payload = payload_mark(request, call.payload);
-  if (request.has_id()) call.id = request.id;
+  if (request.has_id()) {
+    call.id = request.id;
+  } else if (traffic_.request_ids == workload::IdKind::kRandom) {
+    call.id = RequestId{.client = {random_.next(), random_.next()}};
+  }
+  flight.only_try = false;
+  const size_t groups = plan_.cluster.groups.size();
+  FlightId& newest = newest_[client * groups + api::group_of(request.event) % groups];
+  flights_[std::exchange(newest, id)].successor = id;
   // Sixteen bytes of captures fit inside a std::function. Rounding the time down is safe.
   const auto after_us =
       static_cast<uint32_t>(std::min<int64_t>((now - flight.intended).count(), UINT32_MAX));
@@ -92,7 +116,7 @@ void Flights::send(FlightId id, uint16_t client, Instant now, Duration timeout) 
       });
   if (request.writes() && !request.has_id()) {
     request.id = assigned;
-    links_.buyers.sent(request, now - start_);
+    flight.only_try = !links_.buyers.sent(request, now - start_);
   }
 }
 
@@ -123,9 +147,7 @@ void Flights::plan_retry(FlightId id, Instant now) {
 void Flights::send_retries(Instant now) {
   for (size_t i = 0; i < kMaxRetriesPerTurn; ++i) {
     if (retry_timers_.empty() || retry_timers_.front().time > now) return;
-    if (retry_timers_.size() > kPrefetchAhead) {
-      __builtin_prefetch(&flights_[retry_timers_[kPrefetchAhead].flight].holders);
-    }
+    if (retry_timers_.size() > kPrefetchAhead) fetch(retry_timers_[kPrefetchAhead].flight);
     const FlightId id = retry_timers_.front().flight;
     retry_timers_.pop_front();
     if (Flight& flight = flights_[id]; !flight.answered) {
@@ -164,6 +186,7 @@ void Flights::wait(Instant until) {
 void Flights::on_reply(FlightId id, Instant sent, const client::Reply& reply) {
   Flight& flight = flights_[id];
   const Request& request = flight.request;
+  fetch(flight.successor);
   flight.last_ended = now_or_later();
   command_.clear();
   Writer(command_).put(request.command());
@@ -174,7 +197,8 @@ void Flights::on_reply(FlightId id, Instant sent, const client::Reply& reply) {
                 .payload = flight.payload,
                 .sent = sent,
                 .ended = flight.last_ended,
-                .from_operator = false},
+                .from_operator = false,
+                .only_try = flight.only_try},
                reply);
 
   if (reply.cause != client::Cause::kRejected) flight.group = reply.group;

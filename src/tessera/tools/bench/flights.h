@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/deque.hpp>
+
 #include "tessera/tools/bench/buyers.h"
 #include "tessera/tools/bench/plan.h"
 #include "tessera/tools/bench/tally.h"
@@ -47,22 +49,28 @@ class Flights {
     Instant intended;
     Instant last_ended;
     Checksum payload;
-    uint16_t holders = 0;  // Tries, queues and timers that name it.
+    FlightId successor = 0;  // Likely to be answered next, and so fetched into the cache.
+    uint16_t holders = 0;    // Tries, queues and timers that name it.
     uint16_t retries = 0;
     bool settling = false;
     std::optional<GroupId> group;  // Of its last try.
     bool answered = false;
     bool shed = false;
     bool in_doubt = false;
+    bool only_try = false;  // As in check::Call.
   };
+  using LargeBlocks = boost::container::deque_options_t<boost::container::block_size<512>>;
   struct Queued {
     FlightId flight;
     Instant time;  // When a timer is due, or when a backlog took the flight.
   };
 
+  // Into the cache.
+  void fetch(FlightId id) const;
   FlightId open(const Request& request, Instant intended, bool settling);
   void dispatch(FlightId id, uint16_t client, Instant now);
   void send(FlightId id, uint16_t client, Instant now, Duration timeout);
+  Bytes make_payload(const Request& request);
   void send_backlogs(Instant now);
   void plan_retry(FlightId id, Instant now);
   void send_retries(Instant now);
@@ -76,15 +84,17 @@ class Flights {
   workload::Random random_;
   Instant start_;
   // All of these are bounded by the rate times the timeout. A deque never moves its flights.
-  std::deque<Flight> flights_;
+  boost::container::deque<Flight, void, LargeBlocks> flights_;
   std::vector<FlightId> free_;
   std::deque<Queued> retry_timers_;
   std::vector<std::deque<Queued>> backlogs_;  // By client, with client_max_in_flight.
+  std::vector<FlightId> newest_;  // By client, and then by the group where its event was created.
   std::vector<FlightId> orphans_;
   size_t offered_open_ = 0;
   size_t settling_ = 0;
   Duration total_wait_{};
   Bytes command_;
+  Bytes next_payload_;
   std::unique_ptr<WebTier> web_tier_;  // Last, because its clients call back as they close.
 };
 

@@ -1,5 +1,6 @@
 #include "tessera/tools/bench/gateways.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -31,6 +32,8 @@ Metrics parse_metrics(std::string_view text) {
   for (const absl::string_view line : absl::StrSplit(all, '\n', absl::SkipEmpty())) {
     double value = 0;
     if (line[0] == '#' || !absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value)) continue;
+    // Its items are counted themselves.
+    if (absl::StrContains(line, "POST /v1/batch")) continue;
     sums[std::string(line.substr(0, line.find_first_of("{ ")))] += value;
     sums[std::string(line.substr(0, line.rfind(' ')))] = value;
   }
@@ -49,12 +52,11 @@ std::vector<Metrics> scrape(const Plan& plan) {
   http::Client http(client_options(plan, 1));
   std::vector<Metrics> all(plan.gateways.urls.size());
   for (size_t gateway = 0; gateway < all.size(); ++gateway) {
-    http.send(gateway,
-              {.request = "GET /metrics HTTP/1.1\r\n" + headers_for(plan, http, gateway) + "\r\n",
-               .deadline = net::now() + kScrapeTimeout,
-               .done = [&metrics = all[gateway]](const http::Answer& answer) {
-                 if (answer.status == 200) metrics = parse_metrics(answer.body);
-               }});
+    http.send(gateway, {.target = "/metrics",
+                        .deadline = net::now() + kScrapeTimeout,
+                        .done = [&metrics = all[gateway]](const http::Answer& answer) {
+                          if (answer.status == 200) metrics = parse_metrics(answer.body);
+                        }});
   }
   finish_calls(plan, http);
   return all;
@@ -126,7 +128,9 @@ http::ClientOptions client_options(const Plan& plan, size_t connections_each) {
   return {plan.gateways.urls,
           plan.gateways.trusted_file,
           connections_each,
-          {"Tessera-Group", "Retry-After"}};
+          {"Tessera-Group", "Retry-After"},
+          "Bearer " + plan.gateways.token,
+          plan.gateways.http2};
 }
 
 size_t connections_for(const Plan& plan, double share) {
@@ -143,18 +147,12 @@ size_t connections_for(const Plan& plan, double share) {
   return std::max(1.0, std::min(by_files, by_plan));
 }
 
-std::string headers_for(const Plan& plan, const http::Client& http, size_t gateway) {
-  return fmt::format("Host: {}\r\nAuthorization: Bearer {}\r\n", http.host_of(gateway),
-                     plan.gateways.token);
-}
-
 void warm_gateways(const Plan& plan, const std::vector<api::EventId>& events) {
   http::Client http(client_options(plan, kWarmingAtOnce));
   std::string failure;
   std::function<void(size_t, api::EventId)> visit = [&, give_up = net::now() + plan.patience](
                                                         size_t gateway, api::EventId event) {
-    http.send(gateway, {.request = fmt::format("GET /v1/events/evt_{} HTTP/1.1\r\n{}\r\n", event,
-                                               headers_for(plan, http, gateway)),
+    http.send(gateway, {.target = fmt::format("/v1/events/evt_{}", event),
                         .deadline = give_up,
                         .done = [&, gateway, event](const http::Answer& answer) {
                           if (answer.status == 200) return;

@@ -44,8 +44,6 @@ enum KeptHeader : uint8_t { kGroupHeader, kRetryAfter };
 http::ClientOptions client_options(const Plan& plan, size_t connections_each);
 // How many connections to each gateway may carry this share of the whole rate.
 size_t connections_for(const Plan& plan, double share);
-// The lines that every request to this gateway has.
-std::string headers_for(const Plan& plan, const http::Client& http, size_t gateway);
 
 // Has the gateways load these events' labels, as the visits before a real sale would. Throws
 // std::runtime_error if one does not answer, or is not fit for the run.

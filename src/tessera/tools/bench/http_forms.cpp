@@ -29,18 +29,54 @@ void put(fmt::memory_buffer& out, const Format& format, const Values&... values)
 void write(Form& form, const api::HoldBest& hold, const api::SeatIndex& /*venue*/) {
   form.path = "/holds";
   put(form.fields, FMT_COMPILE(R"("buyer":"{}","best":{{"count":{}}},)"), hold.buyer, hold.count);
+  if (const auto [event, order] = hold.replaces; order != 0)
+    put(form.fields, FMT_COMPILE(R"("replaces":{{"event":"evt_{}","order":"ord_{}"}},)"), event,
+        order);
 }
 
-void write(Form& form, const api::HoldSeats& hold, const api::SeatIndex& venue) {
-  form.path = "/holds";
-  put(form.fields, FMT_COMPILE(R"("buyer":"{}","seats":[)"), hold.buyer);
+void write_seats(Form& form, const api::SeatRuns& seats, const api::SeatIndex& venue) {
+  put(form.fields, FMT_COMPILE(R"("seats":[)"));
   std::string_view comma;
-  for (const api::SeatNumber seat : api::numbers_of(hold.seats)) {
+  for (const api::SeatNumber seat : api::numbers_of(seats)) {
     const api::SeatLabel label = venue.label_of(seat);
     put(form.fields, FMT_COMPILE(R"({}{{"section":"{}","row":"{}","seat":"{}"}})"),
         std::exchange(comma, ","), label.section, label.row, label.seat);
   }
+  form.fields.push_back(']');
+}
+
+void write(Form& form, const api::HoldSeats& hold, const api::SeatIndex& venue) {
+  form.path = "/holds";
+  put(form.fields, FMT_COMPILE(R"("buyer":"{}",)"), hold.buyer);
+  write_seats(form, hold.seats, venue);
+  form.fields.push_back(',');
+}
+
+void write(Form& form, const api::HoldPackage& hold, const api::SeatIndex& /*venue*/) {
+  form.path = "/packages";
+  if (hold.same_seats)
+    put(form.fields, FMT_COMPILE(R"("same_seats":{{"count":{}}},)"), hold.same_seats->count);
+  put(form.fields, FMT_COMPILE(R"("buyer":"{}","parts":[)"), hold.buyer);
+  std::string_view comma;
+  for (const api::Wish& part : hold.parts) {
+    put(form.fields, FMT_COMPILE(R"({}{{"event":"evt_{}")"), std::exchange(comma, ","), part.event);
+    if (part.best) put(form.fields, FMT_COMPILE(R"(,"best":{{"count":{}}})"), part.best->count);
+    form.fields.push_back('}');
+  }
   put(form.fields, FMT_COMPILE("],"));
+}
+
+// An exchange or a transfer.
+void write(Form& form, const api::ChangeOrder& change, const api::SeatIndex& venue) {
+  form.path = fmt::format("/orders/ord_{}/change", change.order);
+  if (change.hold) {
+    put(form.fields, FMT_COMPILE(R"("hold":"hold_{:016x}","hold_event":"evt_{}","give_up":{{)"),
+        change.hold->value, change.hold_event);
+  } else {
+    put(form.fields, FMT_COMPILE(R"("to":"{}","pass_on":{{)"), change.to.value_or(0));
+  }
+  write_seats(form, (change.hold ? change.give_up : change.pass).seats, venue);
+  put(form.fields, FMT_COMPILE("}},"));
 }
 
 void write(Form& form, const api::HoldStanding& hold, const api::SeatIndex& venue) {
@@ -91,6 +127,21 @@ uint64_t decimal(const Object& in, std::string_view name) {
   return json::parse_decimal(text(in, name), name);
 }
 
+api::OrderId order_in(const Object& in, std::string_view name = "order") {
+  return in.contains(name) ? json::parse_order(text(in, name)) : 0;
+}
+
+api::EventId event_in(const Object& in, std::string_view name = "event") {
+  return in.contains(name) ? json::parse_event(text(in, name)).value_or(0) : 0;
+}
+
+api::OrderRef ref_in(const Object& in, std::string_view name) {
+  if (!in.contains(name)) return {};
+  const Object& ref = in.at(name).as_object();
+  require(number(ref, "version") == order_in(ref), "a version is wrong");
+  return {event_in(ref), order_in(ref)};
+}
+
 api::Counts counts_in(const Object& in) {
   return {number<uint32_t>(in, "free"), number<uint32_t>(in, "held"), number<uint32_t>(in, "sold"),
           number<uint32_t>(in, "blocked")};
@@ -125,7 +176,7 @@ client::Outcome outcome_in(const Object& in, unsigned http_status) {
 }
 
 // With the HTTP status that the manual gives it.
-api::Status refusal_in(const Object& in, unsigned http_status) {
+api::Status refusal_in(const Object& in, unsigned http_status, bool first_try) {
   using enum api::Status;
   auto status = kOk;
   for (size_t i = 1; i < api::kStatusCount && status == kOk; ++i) {
@@ -139,38 +190,42 @@ api::Status refusal_in(const Object& in, unsigned http_status) {
                                                                                          : 409;
   require(status != kOk, "its code is unknown");
   require(http_status == expected, "its status is wrong");
-  require(outcome_in(in, http_status) == client::Outcome::kNotDone || status == kEventArchived,
+  // An altered repeat can overtake a first try.
+  const client::Outcome outcome =
+      first_try && status == kIdReused ? client::Outcome::kUnknown : client::Outcome::kNotDone;
+  require(outcome_in(in, http_status) == outcome || status == kEventArchived,
           "its outcome is wrong");
   return status;
 }
 
 }  // namespace
 
-std::string write_request(const client::Request& request, const api::SeatIndex& venue,
-                          std::string_view headers) {
+http::Client::Call write_request(const client::Request& request, const api::SeatIndex& venue,
+                                 bool counted_key) {
   Form form;
   std::visit([&](const auto& command) { write(form, command, venue); }, request.command);
-  if (api::kind_of(request.command) == RequestKind::kRead) {
-    return fmt::format("GET /v1/events/evt_{}{} HTTP/1.1\r\n{}\r\n", request.event, form.path,
-                       headers);
-  }
+  http::Client::Call call{
+      .target = fmt::format(FMT_COMPILE("/v1/events/evt_{}{}"), request.event, form.path)};
+  if (api::kind_of(request.command) == RequestKind::kRead) return call;
+  call.method = "POST";
+  call.content_type = "application/json";
+  const RequestId id = request.id.value();
+  call.headers.push_back(
+      {"Idempotency-Key",
+       fmt::format(FMT_COMPILE("{}{:016x}{:016x}:{}"), counted_key ? "tessera:" : "",
+                   id.client.high, id.client.low, id.counter)});
+  if (request.id_is_new) call.headers.push_back({"Tessera-First-Try", "true"});
   put(form.fields, FMT_COMPILE(R"("payload_base64":")"));
   const size_t encoded = (request.payload.size() + 2) / 3 * 4;
-  const RequestId id = request.id.value();
-  fmt::memory_buffer head;
-  put(head,
-      FMT_COMPILE("POST /v1/events/evt_{}{} HTTP/1.1\r\n{}Idempotency-Key: {:016x}{:016x}-{:x}\r\n"
-                  "Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{{"),
-      request.event, form.path, headers, id.client.high, id.client.low, id.counter,
-      form.fields.size() + encoded + 3);
-  std::string bytes;
-  bytes.reserve(head.size() + form.fields.size() + encoded + 2);
-  bytes.append(head.data(), head.size()).append(form.fields.data(), form.fields.size());
+  std::string& bytes = call.body;
+  bytes.reserve(form.fields.size() + encoded + 3);
+  bytes.append("{").append(form.fields.data(), form.fields.size());
   bytes.resize(bytes.size() + encoded + 1);
   EVP_EncodeBlock(reinterpret_cast<uint8_t*>(&bytes[bytes.size() - encoded - 1]),
                   request.payload.data(), request.payload.size());
   bytes.back() = '"';  // Over the encoder's terminator.
-  return std::move(bytes += '}');
+  bytes += '}';
+  return call;
 }
 
 // Turns one answer back into the result that it was written from.
@@ -184,8 +239,9 @@ class AnswerReader::Reading {
 
   [[nodiscard]] Stamp stamp() const { return stamp_; }
 
-  api::Result refusal(unsigned http_status) {
-    const api::Status status = refusal_in(in_, http_status);
+  api::Result refusal(unsigned http_status, bool first_try) {
+    const api::Status status = refusal_in(in_, http_status, first_try);
+    if (in_.contains("part")) return api::PartRefused{event_in(in_, "part"), status};
     if (status == api::Status::kConflict) return api::Conflict{places_in(in_).seats};
     if (status == api::Status::kOrderRefunded) return api::OrderRefunded{order_id()};
     return status;
@@ -198,6 +254,7 @@ class AnswerReader::Reading {
     if (in_.contains("sale")) return availability();
     if (in_.contains("order")) return order();
     if (in_.contains("amount")) return refunded_in(in_);
+    if (in_.contains("difference")) return changed();
     return api::Status::kOk;
   }
 
@@ -236,8 +293,41 @@ class AnswerReader::Reading {
   }
 
   api::Held held() {
-    return {json::parse_hold(text(in_, "hold")), places_in(in_), number(in_, "total"),
-            time_of("expires_at", reader_.expiry_) - stamp_.time};
+    return {json::parse_hold(text(in_, "hold")),
+            places_in(in_),
+            number(in_, "total"),
+            time_of("expires_at", reader_.expiry_) - stamp_.time,
+            0,
+            parts()};
+  }
+
+  [[nodiscard]] std::vector<api::Part> parts() const {
+    std::vector<api::Part> all;
+    if (!in_.contains("parts")) return all;
+    for (const Value& item : in_.at("parts").as_array()) {
+      const Object& part = item.as_object();
+      all.push_back({event_in(part), number(part, "total"), order_in(part),
+                     part.contains("seats") ? places_in(part) : api::Places{}});
+    }
+    return all;
+  }
+
+  [[nodiscard]] api::OrderChanged changed() const {
+    const api::OrderChanged result{number(in_, "charged"), number(in_, "repaid"),
+                                   ref_in(in_, "taken"), ref_in(in_, "passed").order};
+    require(number<int64_t>(in_, "difference") == result.difference(), "its difference is wrong");
+    return result;
+  }
+
+  [[nodiscard]] api::Lineage lineage() const {
+    const bool received = in_.contains("passed_from");
+    api::Lineage result{order_in(in_, "package"), parts(),
+                        ref_in(in_, received ? "passed_from" : "replaces"), received};
+    if (const Value* passed = in_.if_contains("passed")) {
+      result.passed = places_in(passed->as_object());
+      result.passed_total = number(passed->as_object(), "total");
+    }
+    return result;
   }
 
   static api::Refunded refunded_in(const Object& in) {
@@ -247,7 +337,7 @@ class AnswerReader::Reading {
   [[nodiscard]] api::Purchased purchased() const {
     const Value* refunded = in_.if_contains("refunded");
     return {order_id(), number(in_, "total"),
-            refunded != nullptr ? refunded_in(refunded->as_object()) : api::Refunded{}};
+            refunded != nullptr ? refunded_in(refunded->as_object()) : api::Refunded{}, parts()};
   }
 
   [[nodiscard]] api::Availability availability() const {
@@ -282,7 +372,8 @@ class AnswerReader::Reading {
             number(refunded, "total"),
             copy_of(bytes_of(payload)),
             api::Revision{},
-            in_.contains("erased") && in_.at("erased").as_bool()};
+            in_.contains("erased") && in_.at("erased").as_bool(),
+            lineage()};
   }
 
   AnswerReader& reader_;
@@ -291,7 +382,7 @@ class AnswerReader::Reading {
   const Stamp stamp_;
 };
 
-void AnswerReader::read(api::EventId event, unsigned status, std::string_view body,
+void AnswerReader::read(api::EventId event, bool first_try, unsigned status, std::string_view body,
                         client::Reply& reply) {
   std::array<unsigned char, 4 * kKiB> memory;
   boost::json::monotonic_resource arena(memory.data(), memory.size());
@@ -309,7 +400,7 @@ void AnswerReader::read(api::EventId event, unsigned status, std::string_view bo
   require(in.contains("position"), "it is not from the log");
   require(json::parse_event(text(in, "event")) == event, "it names another event");
   Reading reading(*this, in);
-  reply.result = status < 400 ? reading.success(status) : reading.refusal(status);
+  reply.result = status < 400 ? reading.success(status) : reading.refusal(status, first_try);
   reply.cause = client::Cause::kAnswered;
   reply.outcome = status < 400 ? client::Outcome::kDone : client::Outcome::kNotDone;
   reply.stamp = reading.stamp();

@@ -3,14 +3,15 @@
 #pragma once
 
 #include "tessera/host/client/request.h"
+#include "tessera/host/http/client.h"
 #include "tessera/tickets/api/seat_index.h"
 
 namespace tessera::bench {
 
-// All the bytes of the request. A write must have its ID, which becomes its Idempotency-Key.
-// `headers` are whole lines.
-std::string write_request(const client::Request& request, const api::SeatIndex& venue,
-                          std::string_view headers);
+// A write must have its ID, which becomes its Idempotency-Key: a counted one, or one that the
+// gateway hashes as it does a random one.
+http::Client::Call write_request(const client::Request& request, const api::SeatIndex& venue,
+                                 bool counted_key);
 
 // For events that are all of one venue, and never amended.
 class AnswerReader {
@@ -19,7 +20,8 @@ class AnswerReader {
 
   // Sets the reply's cause, outcome, stamp and result as the library would have, if the request had
   // an ID of the caller's. Throws std::exception if the answer is not one that the API allows.
-  void read(api::EventId event, unsigned status, std::string_view body, client::Reply& reply);
+  void read(api::EventId event, bool first_try, unsigned status, std::string_view body,
+            client::Reply& reply);
 
  private:
   class Reading;

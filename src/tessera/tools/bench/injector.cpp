@@ -13,6 +13,23 @@ using workload::Action;
 constexpr Duration kSurveyTimeout = 200ms;
 constexpr Duration kSearchPause = 20ms;
 
+// A machine that loses its disk costs the others' disks nothing. Here they share one, and freeing a
+// gigabyte at once would hold up all their syncs. The empty files go with the cluster's folder.
+void empty_slowly(const std::stop_token& stop, const std::filesystem::path& folder) {
+  namespace fs = std::filesystem;
+  constexpr uint64_t kPieceBytes = 2 * kMiB;
+  constexpr Duration kRest = 20ms;
+  std::error_code gone;
+  for (fs::recursive_directory_iterator file(folder, gone), end; file != end;
+       file.increment(gone)) {
+    for (uint64_t size = file->file_size(gone); !gone && size > 0 && !stop.stop_requested();) {
+      size -= std::min(size, kPieceBytes);
+      fs::resize_file(*file, size, gone);
+      std::this_thread::sleep_for(kRest);
+    }
+  }
+}
+
 }  // namespace
 
 Injector::Injector(const Plan& plan, Testbed& testbed, UsageBook& book, Busiest busiest)
@@ -134,7 +151,7 @@ void Injector::begin(const Active& active) {
     case Action::kPause:
       return testbed_.with([&](auto& cluster) { cluster.pause(victim); });
     case Action::kWipe:
-      return testbed_.with([&](auto& cluster) { cluster.wipe(victim); });
+      return wipe(victim);
     case Action::kRestartGroup:
       return testbed_.with([&](auto& cluster) { cluster.power_cut(active.victims); });
     case Action::kIsolate:
@@ -142,6 +159,17 @@ void Injector::begin(const Active& active) {
     case Action::kLossy:
       return send_faults(victim);
   }
+}
+
+void Injector::wipe(admin::Target victim) {
+  testbed_.with([&](auto& cluster) {
+    cluster.kill(victim);
+    const std::filesystem::path data = cluster.data_folder(victim);
+    const std::filesystem::path lost = fmt::format("{}.lost-{}", data.string(), deleters_.size());
+    if (!std::filesystem::exists(data)) return;  // It has only just come back from a wipe.
+    std::filesystem::rename(data, lost);
+    deleters_.emplace_back(empty_slowly, lost);
+  });
 }
 
 void Injector::end(Active active) {

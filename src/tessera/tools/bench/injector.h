@@ -2,6 +2,7 @@
 
 #include <list>
 #include <stop_token>
+#include <thread>
 
 #include "tessera/tools/bench/plan.h"
 #include "tessera/tools/bench/testbed.h"
@@ -43,6 +44,7 @@ class Injector {
   [[nodiscard]] std::vector<admin::Target> choose_victims(const workload::Fault& fault,
                                                           GroupId group, const Reports& reports);
   void begin(const Active& active);
+  void wipe(admin::Target victim);
   void end(Active active);
   [[nodiscard]] bool suffers(admin::Target target,
                              std::initializer_list<workload::Action> actions) const;
@@ -61,6 +63,7 @@ class Injector {
   std::list<Strike> pending_;  // Due, and waiting for a victim.
   std::list<Active> active_;
   std::vector<Strike> done_;
+  std::vector<std::jthread> deleters_;  // One for each wipe.
 };
 
 }  // namespace tessera::bench

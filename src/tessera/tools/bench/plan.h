@@ -20,6 +20,9 @@ struct Gateways {
   std::string trusted_file;    // For TLS. Empty: the system's certificates.
   bool by_group = false;       // Each gateway gets the calls of only some groups.
   size_t connections = 9'000;  // To each, at most. It takes 10,000 unless told otherwise.
+  bool http2 = false;
+  size_t batch_items = 0;  // At most. 0: every call goes alone.
+  bool counted_keys = false;
 };
 
 // Everything about a run that is settled before it starts.

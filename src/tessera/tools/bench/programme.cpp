@@ -15,7 +15,7 @@ Programme::Programme(const Plan& plan, const workload::Popularity& popularity, S
       popularity_(popularity),
       steward_(steward),
       name_prefix_(fmt::format("bench-{:016x}", config::random_uid().low)),
-      lineup_(plan.workload.inventory.all_events()),
+      lineup_(plan.workload.slots()),
       generations_(lineup_.size()) {}
 
 void Programme::create(uint32_t slot, Duration at) {
@@ -46,8 +46,18 @@ std::vector<Placement> Programme::publish() {
 }
 
 Bulletin Programme::open() {
-  for (const uint32_t slot : popularity_.creation_order()) create(slot, 0s);
-  steward_.finish();
+  if (const auto& tour = plan_.workload.tour) {
+    const uint32_t dates = plan_.workload.inventory.all_events();
+    created_.push_back({dates, steward_.create_series(name_prefix_, tour->max_per_buyer)});
+    // One by one, so that their numbers follow their slots.
+    for (uint32_t slot = 0; slot < dates; ++slot) {
+      create(slot, 0s);
+      steward_.finish();
+    }
+  } else {
+    for (const uint32_t slot : popularity_.creation_order()) create(slot, 0s);
+    steward_.finish();
+  }
   return {.opened = publish()};
 }
 

@@ -48,6 +48,7 @@ json::object check_of(const Results& results) {
   }
   return {{"ok", results.problems.empty()},
           {"checked", verdict.checked},
+          {"took_s", seconds_of(results.check_took)},
           {"settled", results.tally.settled},
           {"events", verdict.events},
           {"orders", verdict.orders},
@@ -69,28 +70,83 @@ json::object outcomes_of(const Tally& tally) {
   return outcomes;
 }
 
+json::array series_of(const std::vector<Second>& steps, std::string_view unit) {
+  json::array series;
+  for (const Second& step : steps) {
+    const CoarseHistogram finite{step.waits.counts};
+    series.push_back(
+        json::object{{unit, series.size()},
+                     {"offered", step.waits.total()},
+                     {"answered", step.answered},
+                     {"p50_ms", millis(step.waits.quantile(0.5))},
+                     {"p99_ms", millis(step.waits.quantile(0.99))},
+                     {"failed", step.waits.infinite},
+                     {"answered_p99_ms", millis(finite.quantile(0.99))},
+                     {"state_changing_share", share(step.changed, step.waits.total())}});
+  }
+  return series;
+}
+
+// Each second names the share that lagged most in it, to tell its pauses from the cluster's.
+json::array seconds_with_lag(const Tally& tally, Duration duration) {
+  json::array series = series_of(tally.series(duration, 1), "second");
+  for (size_t at = 0; at < series.size() && !tally.generators.empty(); ++at) {
+    const auto lag_us = [at](const Generator& generator) {
+      return at < generator.most_lag_us.size() ? generator.most_lag_us[at] : 0;
+    };
+    const Generator& latest = *std::ranges::max_element(tally.generators, {}, lag_us);
+    series[at].as_object()["most_lag_ms"] = lag_us(latest) / 1e3;
+    series[at].as_object()["most_lag_share"] = latest.share;
+  }
+  return series;
+}
+
+// The thread that lagged most comes first.
+json::object generator_of(const Tally& tally) {
+  std::multimap<double, json::object, std::greater<>> by_lag;
+  uint64_t cpu_us = 0;
+  for (const Generator& one : tally.generators) {
+    cpu_us += one.cpu_us;
+    const auto lag_s = [&](double rank) { return seconds_of(one.lag.quantile(rank).value_or(0s)); };
+    by_lag.emplace(std::max(lag_s(0.99) / seconds_of(kMaxUsualLag), lag_s(1) / seconds_of(kMaxLag)),
+                   json::object{{"host", one.host},
+                                {"share", one.share},
+                                {"thread", one.thread},
+                                {"offered", one.lag.total()},
+                                {"cpu_s", one.cpu_us / 1e6},
+                                {"lag_ms", quantiles(one.lag)},
+                                {"worst_second", std::ranges::max_element(one.most_lag_us) -
+                                                     one.most_lag_us.begin()}});
+  }
+  json::array threads;
+  for (auto& [lag, thread] : by_lag) threads.push_back(std::move(thread));
+  return {
+      {"lag_ms", quantiles(tally.lag())}, {"cpu_s", cpu_us / 1e6}, {"threads", std::move(threads)}};
+}
+
+json::array new_terms_of(const Results& results) {
+  json::array terms;
+  for (const auto& [group, term, seen, leader] : results.elections) {
+    terms.push_back(
+        json::object{{"group", group},
+                     {"term", static_cast<uint64_t>(term)},
+                     {"seen_at_s", seconds_of(seen - results.start)},
+                     {"leader", leader == kNoReplica ? json::value() : json::value(leader)}});
+  }
+  return terms;
+}
+
 json::array groups_of(const Tally& tally, size_t group_count, Duration duration) {
   json::array groups;
   for (size_t id = 0; id < group_count; ++id) {
     GroupTally group = id < tally.groups.size() ? tally.groups[id] : GroupTally{};
     group.seconds.resize(std::max<size_t>(group.seconds.size(), (duration + 1s - 1us) / 1s));
-    json::array series;
     uint64_t answered = 0;
-    for (const Second& second : group.seconds) {
-      answered += second.answered;
-      const CoarseHistogram finite{second.waits.counts};
-      series.push_back(json::object{{"second", series.size()},
-                                    {"offered", second.waits.total()},
-                                    {"answered", second.answered},
-                                    {"p50_ms", millis(second.waits.quantile(0.5))},
-                                    {"p99_ms", millis(second.waits.quantile(0.99))},
-                                    {"failed", second.waits.infinite},
-                                    {"answered_p99_ms", millis(finite.quantile(0.99))}});
-    }
+    for (const Second& second : group.seconds) answered += second.answered;
     groups.push_back(json::object{{"group", id},
                                   {"answered", answered},
                                   {"longest_silence_ms", group.longest_silence() / 1ms},
-                                  {"series", std::move(series)}});
+                                  {"series", series_of(group.seconds, "second")}});
   }
   return groups;
 }
@@ -140,6 +196,7 @@ void add_conditions(json::object& report, const Plan& plan, const Results& resul
   report["datagram_bytes"] = results.datagram_bytes;
   report["payload_kind"] =
       workload::kPayloadKindNames[static_cast<size_t>(workload.traffic.payload_kind)];
+  report["request_ids"] = workload::kIdKindNames[static_cast<size_t>(workload.traffic.request_ids)];
   report["loss"] = workload.network.loss;
   report["settings"] = json::value_from(config::changed_settings(plan.cluster.settings));
 }
@@ -171,7 +228,7 @@ void add_clients_view(json::object& report, const Plan& plan, const Results& res
                               {"probes", traffic.probes},
                               {"bytes", traffic.bytes},
                               {"extra_bytes", traffic.extra_bytes}};
-  report["generator"] = {{"lag_ms", quantiles(tally.lag)}, {"cpu_s", tally.cpu_us / 1e6}};
+  report["generator"] = generator_of(tally);
 }
 
 json::object mean_stages_of(const GatewayTally::Counts& counts) {
@@ -242,6 +299,9 @@ json::object make_report(const Plan& plan, const Results& results) {
     report["stages_ms"] = {{"mean", mean_stages_of(results.tally.gateways.counts)}};
   }
   report["faults"] = list_of(results.strikes, fault_of);
+  report["new_terms"] = new_terms_of(results);
+  report["minutes"] = series_of(results.tally.series(plan.workload.duration, 60), "minute");
+  report["seconds"] = seconds_with_lag(results.tally, plan.workload.duration);
   report["replicas"] = list_of(results.replicas, replica_of);
   report["groups"] =
       groups_of(results.tally, std::max(plan.cluster.groups.size(), results.tally.groups.size()),

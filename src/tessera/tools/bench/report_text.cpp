@@ -11,8 +11,12 @@ namespace {
 
 namespace json = boost::json;
 
-// Objects this deep go on one line, so that a second of a series is one.
-constexpr size_t kOneLineDepth = 4;
+// A second of a series is one line.
+bool fits_one_line(const json::value& value, size_t depth) {
+  constexpr size_t kOneLineDepth = 4;
+  const json::object* object = value.if_object();
+  return depth >= kOneLineDepth || (object != nullptr && object->contains("p99_ms"));
+}
 
 std::string text_at(const json::value& value, size_t depth) {
   if (value.is_double()) return fmt::format("{:.10g}", value.get_double());
@@ -26,7 +30,7 @@ std::string text_at(const json::value& value, size_t depth) {
     }
   }
   const char* ends = value.is_array() ? "[]" : "{}";
-  if (items.empty() || depth >= kOneLineDepth) {
+  if (items.empty() || fits_one_line(value, depth)) {
     return fmt::format("{}{}{}", ends[0], fmt::join(items, ", "), ends[1]);
   }
   const std::string outer = "\n" + std::string(2 * depth, ' ');
@@ -98,6 +102,58 @@ std::string replicas_line(const json::value& report) {
   return line + fmt::format("; {:.2f} copies of a payload", number(report, "/payload_copies"));
 }
 
+// The least and the most of a field, over the items that `counts` is not 0 for. Null without any.
+std::pair<const json::value*, const json::value*> extremes(const json::value& items,
+                                                           std::string_view field,
+                                                           std::string_view counts) {
+  const json::value* least = nullptr;
+  const json::value* most = nullptr;
+  for (const json::value& item : items.as_array()) {
+    if (number(item, counts) == 0) continue;
+    if (least == nullptr || number(item, field) < number(*least, field)) least = &item;
+    if (most == nullptr || number(item, field) > number(*most, field)) most = &item;
+  }
+  return {least, most};
+}
+
+std::string seconds_line(const json::value& report) {
+  const auto [best, worst] = extremes(report.at("seconds"), "/p99_ms", "/offered");
+  if (best == nullptr) return "none had a request";
+  return fmt::format("p99 from {:.2f} ms to {:.2f} ms, in second {:.0f}", number(*best, "/p99_ms"),
+                     number(*worst, "/p99_ms"), number(*worst, "/second"));
+}
+
+std::string sales_line(const json::value& report) {
+  constexpr std::string_view kChanging = "/state_changing_share";
+  std::string line = fmt::format("{:.0f} seats sold; {:.1f}% of requests changed state",
+                                 number(report, "/seats_sold"), 100 * number(report, kChanging));
+  const auto [least, most] = extremes(report.at("minutes"), kChanging, "/offered");
+  if (least == most) return line;
+  return line +
+         fmt::format(", and at least {:.1f}% in each minute", 100 * number(*least, kChanging));
+}
+
+std::string bytes_in_line(const json::value& report) {
+  const auto [least, most] = extremes(report.at("replicas"), "/bytes_in", "/bytes_in");
+  if (least == nullptr) return "no replica reported any";
+  const auto show = [&](const json::value& replica) {
+    return fmt::format("{:.1f} MB/s (group {:.0f} replica {:.0f})",
+                       number(replica, "/bytes_in") / 1e6 / number(report, "/duration_s"),
+                       number(replica, "/group"), number(replica, "/replica"));
+  };
+  return fmt::format("from {} to {}", show(*least), show(*most));
+}
+
+std::string laggard_line(const json::value& report) {
+  const json::value& thread = report.at_pointer("/generator/threads/0");
+  const auto at = [&](std::string_view pointer) { return number(thread, pointer); };
+  return fmt::format(
+      "{}, share {:.0f}, thread {:.0f}: p99 {:.2f} ms, at most {:.1f} ms in second {:.0f}; {:.0f}% "
+      "busy",
+      text(thread, "/host"), at("/share"), at("/thread"), at("/lag_ms/p99"), at("/lag_ms/max"),
+      at("/worst_second"), 100 * at("/cpu_s") / number(report, "/duration_s"));
+}
+
 std::string gateways_line(const json::value& report) {
   const auto at = [&](std::string_view pointer) { return number(report, pointer); };
   std::string line =
@@ -147,16 +203,17 @@ std::string summary_of(const json::object& object) {
   line("rate", fmt::format("{:.0f} answers/s; {:.0f} of {:.0f} requests answered",
                            at("/answered_per_s"), at("/answered"), at("/offered")));
   line("waits", waits_line(report));
+  line("seconds", seconds_line(report));
   for (const auto& [which, stages] : report.at("stages_ms").as_object()) {
     line(which == "slowest" ? "slowest 1%" : std::string_view(which), stages_line(stages));
   }
   line("outcomes", outcomes_line(report));
-  line("sales", fmt::format("{:.0f} seats sold; {:.1f}% of requests changed state",
-                            at("/seats_sold"), 100 * at("/state_changing_share")));
+  line("sales", sales_line(report));
   line("leaders", fmt::format("{:.1f}% of replies, {:.1f}% of repairs, {:.1f}% of bytes sent",
                               100 * at("/leader_share/replies"), 100 * at("/leader_share/repairs"),
                               100 * at("/leader_share/bytes_sent")));
   line("replicas", replicas_line(report));
+  line("bytes in", bytes_in_line(report));
   line("clients",
        fmt::format(
            "{:.0f} bodies, {:.3f}% sent again, {:.1f}% thinned, {:.1f}% relayed; {:.0f} probes",
@@ -173,6 +230,7 @@ std::string summary_of(const json::object& object) {
        fmt::format("{}: p99 lag {:.2f} ms, {:.2f} cores",
                    report.at("valid").as_bool() ? "kept up" : "FELL BEHIND, run void",
                    at("/generator/lag_ms/p99"), at("/generator/cpu_s") / at("/duration_s")));
+  if (at("/offered") > 0) line("most lag", laggard_line(report));
   return lines + verdict_lines(report);
 }
 

@@ -22,6 +22,23 @@ api::Command Request::command() const {
       return api::Purchase{{subject}, fmt::format(FMT_COMPILE("{:x}"), subject >> 4)};
     case Op::kRelease:
       return api::Release{.hold = {subject}};
+    case Op::kHoldPackage:
+    case Op::kHoldSameSeats: {
+      api::HoldPackage package{subject, std::vector<api::Wish>(dates)};
+      for (uint16_t i = 0; i < dates; ++i) {
+        package.parts[i].event = api::date_id(event, date + i);
+        (op == Op::kHoldPackage ? package.parts[i].best : package.same_seats) = api::Best{places};
+      }
+      return package;
+    }
+    case Op::kHoldForExchange:
+      return api::HoldBest{
+          .buyer = subject, .count = places, .replaces = {api::date_id(event, date), second}};
+    case Op::kExchange:
+      return api::ChangeOrder{
+          order, {{{first_seat, places}}}, api::HoldId{second}, api::date_id(event, date)};
+    case Op::kTransfer:
+      return api::ChangeOrder{.order = order, .pass = {{{first_seat, 1}}}, .to = second};
     case Op::kRefund:
       break;
   }

@@ -10,9 +10,11 @@ namespace tessera::bench {
 // and the common verdict and problems.
 struct Results {
   UnixMs started_at = 0;
+  Instant start;
   uint64_t datagram_bytes = 0;
   Tally tally;
   check::Verdict verdict;
+  Duration check_took{};
   // Why the check failed. Empty if it passed.
   std::vector<std::string> problems;
 
@@ -20,6 +22,7 @@ struct Results {
   std::vector<std::string> replicas_left_out;  // Each with the reason.
   uint64_t events_replaced = 0;
   std::vector<ReplicaUsage> replicas;
+  std::vector<Election> elections;
   std::vector<Strike> strikes;
   std::vector<api::Arrival> moves;
 };

@@ -70,7 +70,7 @@ class Share {
         exchange_(plan.share),
         spool_(plan.spool),
         steward_(plan, spool_),
-        lineup_(plan.workload.inventory.all_events()) {
+        lineup_(plan.workload.slots()) {
     if (first()) programme_.emplace(plan, popularity_, steward_);
   }
 
@@ -125,7 +125,7 @@ class Share {
     }
     results_.started_at = net::wall_clock() + delay / 1ms;
     const int64_t start_us = broadcast(exchange_, (net::now() + delay).time_since_epoch().count());
-    start_ = Instant(Duration(start_us)) - to_first_clock;
+    results_.start = start_ = Instant(Duration(start_us)) - to_first_clock;
     for (Driver& driver : drivers_) driver.start(start_);
     if (plan_.on_start) plan_.on_start(start_);
   }
@@ -165,6 +165,7 @@ class Share {
     watch.get();
     moves.get();
     results_.replicas = book_.usage();
+    results_.elections = book_.elections();
     note_failure([&] { results_.strikes = faults.get(); });
     if (programme_) results_.events_replaced = programme_->events_replaced();
   }
@@ -182,7 +183,7 @@ class Share {
   GroupId busiest(Duration at) {
     const std::lock_guard lock(lineup_mutex_);
     std::vector<double> loads(plan_.cluster.groups.size());
-    for (uint32_t slot = 0; slot < lineup_.size(); ++slot) {
+    for (uint32_t slot = 0; slot < plan_.workload.inventory.all_events(); ++slot) {
       loads.at(api::group_of(lineup_[slot])) += popularity_.share(slot, at);
     }
     return std::ranges::max_element(loads) - loads.begin();
@@ -234,8 +235,10 @@ class Share {
       }
       return compare_replicas(plan_, testbed_ != nullptr || plan_.all_replicas_run);
     });
+    const Instant began = net::now();
     const check::Verdict& verdict = results_.verdict =
         check::check(spool_, exchange_, 0, std::move(background));
+    results_.check_took = net::now() - began;
     std::vector<std::string>& problems = results_.problems;
     problems.insert(problems.end(), verdict.examples.begin(), verdict.examples.end());
     if (!verdict.ok() && verdict.examples.empty()) problems.emplace_back("the record has flaws");

@@ -41,22 +41,38 @@ void Steward::create(std::string name, uint64_t expected_demand, std::optional<a
                             .manifest = manifest_checksum_,
                             .expected_demand = expected_demand,
                             .group_count = static_cast<GroupId>(plan_.cluster.groups.size()),
-                            .digest = manifest_digest_};
-  if (!beside) return reserve(std::move(command), std::move(done));
+                            .digest = manifest_digest_,
+                            .series = series_};
+  if (!beside) return reserve(std::move(command), packed_manifest_, std::move(done));
   ready_.push_back({*beside, api::ReadPlacement{},
                     [this, command, done = std::move(done)](const api::Result& placed) mutable {
                       command.group = std::get<api::Placement>(placed).group;
-                      reserve(command, done);
+                      reserve(command, packed_manifest_, done);
                     }});
 }
 
-void Steward::reserve(api::ReserveEvent command, std::function<void(api::EventId)> done) {
-  ready_.push_back({api::kCatalogue, std::move(command),
-                    [this, done = std::move(done)](const api::Result& reserved) {
-                      const api::EventId event = std::get<api::EventEntry>(reserved).event;
-                      ready_.push_back({event, api::CreateEvent{packed_manifest_},
-                                        [event, done](const api::Result&) { done(event); }});
-                    }});
+api::EventId Steward::create_series(std::string name, uint32_t max_per_buyer) {
+  const api::Manifest manifest = api::series_manifest(
+      {max_per_buyer, static_cast<uint64_t>(plan_.workload.inventory.hold_ttl / 1ms)});
+  reserve({.name = std::move(name),
+           .manifest = api::manifest_checksum(manifest),
+           .group_count = static_cast<GroupId>(plan_.cluster.groups.size()),
+           .digest = api::manifest_digest(manifest),
+           .is_series = true},
+          api::pack(manifest), [this](api::EventId series) { series_ = series; });
+  finish();
+  return series_;
+}
+
+void Steward::reserve(api::ReserveEvent command, Bytes packed_manifest,
+                      std::function<void(api::EventId)> done) {
+  ready_.push_back(
+      {api::kCatalogue, std::move(command),
+       [this, create = api::CreateEvent{std::move(packed_manifest)},
+        done = std::move(done)](const api::Result& reserved) {
+         const api::EventId event = std::get<api::EventEntry>(reserved).event;
+         ready_.push_back({event, create, [event, done](const api::Result&) { done(event); }});
+       }});
 }
 
 void Steward::read_back(api::EventId event, bool then_archive) {
@@ -96,7 +112,9 @@ void Steward::send(Step step) {
 void Steward::on_reply(Step step, Instant sent, const client::Reply& reply) {
   const Instant ended = now_or_later();
   const bool write = api::kind_of(step.command) != RequestKind::kRead;
-  if (belongs_in_record(step.event, step.command)) {
+  // The model knows no consumers of the feed of orders. Archiving waits for them, under new IDs.
+  const bool unread = reply.is(api::Status::kFeedUnread);
+  if (belongs_in_record(step.event, step.command) && !unread) {
     const Bytes command = encode(step.command);
     record_reply(
         recorder_,
@@ -107,9 +125,9 @@ void Steward::on_reply(Step step, Instant sent, const client::Reply& reply) {
     failure_ =
         fmt::format("{} in group {} failed: {}", api::name_of(step.command), reply.group, why);
   };
-  if (!reply.result) {
+  if (!reply.result || (unread && ended < step.give_up)) {
     if (ended >= step.give_up) return fail(client::name_of(reply.cause));
-    if (write) step.id = reply.id;
+    if (write) step.id = unread ? decltype(step.id){} : reply.id;
     to_retry_.push_back(std::move(step));
     retry_at_ = std::min(retry_at_, ended + kRetryPause);
     return;

@@ -18,6 +18,8 @@ class Steward {
   // In the group that has `beside`. Without that, names are reserved in the order of the calls.
   void create(std::string name, uint64_t expected_demand, std::optional<api::EventId> beside,
               std::function<void(api::EventId)> done);
+  // Blocks until it exists. The events that follow are its dates.
+  api::EventId create_series(std::string name, uint32_t max_per_buyer);
   // Puts all the event's orders, with their payloads, in the record.
   void read_back(api::EventId event, bool then_archive);
 
@@ -43,7 +45,8 @@ class Steward {
     Instant give_up = kNever;
   };
 
-  void reserve(api::ReserveEvent command, std::function<void(api::EventId)> done);
+  void reserve(api::ReserveEvent command, Bytes packed_manifest,
+               std::function<void(api::EventId)> done);
   void read_page(api::EventId event, api::OrderId after, bool then_archive);
   void archive(api::EventId event);
   void send(Step step);
@@ -55,6 +58,7 @@ class Steward {
   Digest manifest_digest_;
   Bytes packed_manifest_;
   uint32_t orders_per_page_;
+  api::EventId series_ = 0;
   check::Recorder recorder_;
   std::deque<Step> ready_;  // At most one step for each event.
   std::vector<Step> to_retry_;

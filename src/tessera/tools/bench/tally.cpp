@@ -22,15 +22,17 @@ Outcome outcome_of(const Request& request, const api::Result& result) {
     return static_cast<Outcome>(static_cast<size_t>(Outcome::kRefused) + number);
   }
   constexpr std::array kByOp = {
-      Outcome::kHeld,      Outcome::kHeld,      Outcome::kHeld,     Outcome::kAvailabilityRead,
-      Outcome::kOrderRead, Outcome::kPurchased, Outcome::kReleased, Outcome::kRefunded};
+      Outcome::kHeld,        Outcome::kHeld,        Outcome::kHeld,     Outcome::kAvailabilityRead,
+      Outcome::kOrderRead,   Outcome::kPurchased,   Outcome::kReleased, Outcome::kRefunded,
+      Outcome::kPackageHeld, Outcome::kPackageHeld, Outcome::kHeld,     Outcome::kExchanged,
+      Outcome::kTransferred};
   return kByOp[static_cast<size_t>(request.op)];
 }
 
 std::string_view name_of(Outcome outcome) {
   constexpr std::array<std::string_view, static_cast<size_t>(Outcome::kRefused)> kNames = {
-      "held",       "purchased", "hold_released", "refunded",  "availability_read",
-      "order_read", "repeated",  "shed",          "unanswered"};
+      "held",     "purchased",         "hold_released", "package_held", "exchanged", "transferred",
+      "refunded", "availability_read", "order_read",    "repeated",     "shed",      "unanswered"};
   const auto number = static_cast<size_t>(outcome);
   if (number < kNames.size()) return kNames[number];
   return api::name_of(static_cast<api::Status>(number - kNames.size()));
@@ -56,6 +58,18 @@ void Marks::merge(const Marks& other) {
   for (size_t i = 0; i < other.words.size(); ++i) grown_to(words, i) |= other.words[i];
 }
 
+void Second::merge(const Second& other) {
+  answered += other.answered;
+  waits.merge(other.waits);
+  changed += other.changed;
+}
+
+void Generator::count(Duration intended, Duration late) {
+  lag.add(late);
+  uint64_t& most_us = grown_to(most_lag_us, intended / 1s);
+  most_us = std::max<uint64_t>(most_us, late.count());
+}
+
 Duration GroupTally::longest_silence() const {
   Duration longest{};
   Duration current{};
@@ -78,7 +92,9 @@ void Tally::count(const Ending& ending) {
   }
   if (wait) stages.add(*wait, ending.stages);
   waits.add(wait);
-  grown_to(group.seconds, ending.intended / 1s).waits.add(wait);
+  Second& offered_in = grown_to(group.seconds, ending.intended / 1s);
+  offered_in.waits.add(wait);
+  offered_in.changed += ending.outcome < Outcome::kAvailabilityRead ? 1 : 0;
   if (ending.purchase) purchase_waits.add(wait);
 }
 
@@ -88,22 +104,19 @@ void Tally::merge(const Tally& other) {
   purchase_waits.merge(other.purchase_waits);
   shed_waits.merge(other.shed_waits);
   stages.merge(other.stages);
-  lag.merge(other.lag);
+  generators.insert(generators.end(), other.generators.begin(), other.generators.end());
   for (size_t id = 0; id < other.groups.size(); ++id) {
     GroupTally& group = grown_to(groups, id);
     const GroupTally& more = other.groups[id];
     group.waiting.merge(more.waiting);
     group.answering.merge(more.answering);
     for (size_t at = 0; at < more.seconds.size(); ++at) {
-      Second& second = grown_to(group.seconds, at);
-      second.answered += more.seconds[at].answered;
-      second.waits.merge(more.seconds[at].waits);
+      grown_to(group.seconds, at).merge(more.seconds[at]);
     }
   }
   retries += other.retries;
   clients_replaced += other.clients_replaced;
   settled += other.settled;
-  cpu_us += other.cpu_us;
   add_fields(traffic, other.traffic);
   gateways.merge(other.gateways);
 }
@@ -113,12 +126,31 @@ uint64_t Tally::answered() const {
 }
 
 uint64_t Tally::state_changing() const {
-  return of(Outcome::kHeld) + of(Outcome::kPurchased) + of(Outcome::kReleased) +
-         of(Outcome::kRefunded);
+  return std::accumulate(outcomes.begin(),
+                         outcomes.begin() + static_cast<size_t>(Outcome::kAvailabilityRead),
+                         uint64_t{0});
+}
+
+std::vector<Second> Tally::series(Duration duration, size_t seconds) const {
+  const size_t length = (duration + 1s - 1us) / 1s;
+  std::vector<Second> all((length + seconds - 1) / seconds);
+  for (const GroupTally& group : groups) {
+    for (size_t at = 0; at < std::min(length, group.seconds.size()); ++at) {
+      all[at / seconds].merge(group.seconds[at]);
+    }
+  }
+  return all;
+}
+
+FineHistogram Tally::lag() const {
+  FineHistogram all;
+  for (const Generator& generator : generators) all.merge(generator.lag);
+  return all;
 }
 
 bool Tally::kept_up() const {
-  return lag.quantile(0.99).value_or(0s) <= kMaxUsualLag && lag.quantile(1).value_or(0s) <= kMaxLag;
+  const FineHistogram all = lag();
+  return all.quantile(0.99).value_or(0s) <= kMaxUsualLag && all.quantile(1).value_or(0s) <= kMaxLag;
 }
 
 }  // namespace tessera::bench

@@ -12,10 +12,13 @@ namespace tessera::bench {
 
 // How an offered request ended. Refusals follow these, as kRefused plus their api::Status.
 enum class Outcome : uint8_t {
-  // These four changed the state.
+  // Those up to kRefunded changed the state.
   kHeld,
   kPurchased,
   kReleased,
+  kPackageHeld,
+  kExchanged,
+  kTransferred,
   kRefunded,
   kAvailabilityRead,
   kOrderRead,
@@ -40,6 +43,9 @@ struct Marks {
 struct Second {
   uint64_t answered = 0;  // Answers that arrived in it.
   CoarseHistogram waits;  // Of the requests offered in it.
+  uint64_t changed = 0;   // Those of them that changed the state.
+
+  void merge(const Second& other);
 };
 
 struct GroupTally {
@@ -48,6 +54,18 @@ struct GroupTally {
   Marks answering;
 
   [[nodiscard]] Duration longest_silence() const;
+};
+
+// A thread that makes load.
+struct Generator {
+  std::string host;
+  uint32_t share = 0;
+  uint32_t thread = 0;
+  uint64_t cpu_us = 0;
+  FineHistogram lag;  // How long after its intended time the thread got to each request.
+  std::vector<uint64_t> most_lag_us;  // By the second of that intended time.
+
+  void count(Duration intended, Duration late);
 };
 
 // Times count from the start of the run.
@@ -67,12 +85,11 @@ struct Tally {
   FineHistogram purchase_waits;
   FineHistogram shed_waits;  // From a call to its being shed.
   StageTally stages;
-  FineHistogram lag;  // How long after its intended time the generator got to each request.
+  std::vector<Generator> generators;
   std::vector<GroupTally> groups;
   uint64_t retries = 0;
   uint64_t clients_replaced = 0;
   uint64_t settled = 0;  // Unknown outcomes that were learned afterwards.
-  uint64_t cpu_us = 0;
   channel::Traffic traffic;
   GatewayTally gateways;
 
@@ -86,6 +103,10 @@ struct Tally {
   [[nodiscard]] uint64_t offered() const { return waits.total(); }
   [[nodiscard]] uint64_t answered() const;
   [[nodiscard]] uint64_t state_changing() const;
+  // Over all groups, in steps of this many seconds.
+  [[nodiscard]] std::vector<Second> series(Duration duration, size_t seconds) const;
+  // Over all generators.
+  [[nodiscard]] FineHistogram lag() const;
   [[nodiscard]] bool kept_up() const;
 };
 

@@ -1,5 +1,6 @@
 #include "tessera/tools/bench/usage.h"
 
+#include "tessera/host/net/poll.h"
 #include "tessera/tools/bench/counting.h"
 
 namespace tessera::bench {
@@ -19,6 +20,11 @@ void UsageBook::add(admin::Target target, const admin::Status& status) {
   Replica& replica = replicas_[target];
   if (replica.processes.empty()) replica.term.baseline = status.report.term;
   replica.term.latest = std::max(replica.term.latest, status.report.term);
+  if (const Term term = status.report.term; term > replica.term.baseline) {
+    const Election first_seen{target.group, term, net::now()};
+    Election& election = elections_.try_emplace({target.group, term}, first_seen).first->second;
+    if (status.report.leader != kNoReplica) election.leader = status.report.leader;
+  }
   admin::HostCounters& host = replica.processes[status.run].latest;
   host = combine_fields(host, status.host, std::ranges::max);
   Counters& counters = replica.lives[{status.run, status.incarnation}].latest;
@@ -53,6 +59,14 @@ std::vector<ReplicaUsage> UsageBook::usage() const {
     usage.counters.longest_transfer_stall_us = stall_us;
     all.push_back(usage);
   }
+  return all;
+}
+
+std::vector<Election> UsageBook::elections() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Election> all;
+  all.reserve(elections_.size());
+  for (const auto& [key, election] : elections_) all.push_back(election);
   return all;
 }
 

@@ -16,6 +16,14 @@ struct ReplicaUsage {
   uint64_t terms = 0;  // How far its term rose.
 };
 
+// A term that began during the load, as the samples first showed it.
+struct Election {
+  GroupId group = 0;
+  Term term{};
+  Instant seen;
+  ReplicaId leader = kNoReplica;  // Unless no sample showed one.
+};
+
 // Adds up samples of counters that start again with each process. Thread-safe, and the samples
 // after the baseline may come in any order.
 class UsageBook {
@@ -28,6 +36,9 @@ class UsageBook {
 
   // For every replica that has given a sample, in order.
   [[nodiscard]] std::vector<ReplicaUsage> usage() const;
+
+  // By group and term. A term that ended between two samples is missing.
+  [[nodiscard]] std::vector<Election> elections() const;
 
  private:
   template <class T>
@@ -43,6 +54,7 @@ class UsageBook {
 
   mutable std::mutex mutex_;
   std::map<admin::Target, Replica> replicas_;
+  std::map<std::pair<GroupId, Term>, Election> elections_;
   bool closed_ = false;
 };
 

@@ -18,7 +18,8 @@ Result Catalogue::apply(const api::Command& command, const Result& got) {
 
 Result Catalogue::reserve(const api::ReserveEvent& command, const Result& got) {
   if (command.name.empty() || command.name.size() > api::kMaxNameBytes ||
-      command.group.value_or(0) >= command.group_count) {
+      command.group.value_or(0) >= command.group_count ||
+      (command.series != 0 && (!api::is_series(command.series) || command.is_series))) {
     return Status::kInvalid;
   }
   const auto* entry = std::get_if<api::EventEntry>(&got);
@@ -26,6 +27,8 @@ Result Catalogue::reserve(const api::ReserveEvent& command, const Result& got) {
   const api::EventEntry* known = bearer_of(command.name);
   if (known == nullptr || known->retired) {
     if (command.group && got == Result(Status::kGroupClosed)) return got;
+    // Its series may be from before the record began.
+    if (command.series != 0 && entry == nullptr) return got;
     return got == Result(Status::kPlacedOtherwise) ? Status::kPlacedOtherwise : Status::kNameTaken;
   }
   const api::EventEntry& held = *known;
@@ -34,6 +37,9 @@ Result Catalogue::reserve(const api::ReserveEvent& command, const Result& got) {
   const bool other_digest =
       command.digest != Digest{} &&
       (digest == Digest{} ? got == Result(Status::kNameTaken) : digest != command.digest);
+  const api::EventId series = api::is_date(held.event) ? api::tenant_of(held.event) : 0;
+  if (series != command.series || api::is_series(held.event) != command.is_series)
+    return Status::kNameTaken;
   if (held.manifest != command.manifest || other_digest) return Status::kNameTaken;
   if ((command.group && *command.group != api::group_of(held.event) &&
        *command.group != held.group()) ||
@@ -46,7 +52,10 @@ Result Catalogue::reserve(const api::ReserveEvent& command, const Result& got) {
 
 Result Catalogue::retire(const api::RetireEvent& command, const Result& got) {
   const auto known = entries_.find(command.event);
-  if (known != entries_.end()) known->second.retired = true;
+  for (auto next = known;
+       next != entries_.end() && (next == known || api::tenant_of(next->first) == command.event);
+       ++next)
+    next->second.retired = true;
   return known != entries_.end() || got == Result(Status::kOk) ? Status::kOk
                                                                : Status::kUnknownEvent;
 }

@@ -63,7 +63,7 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Background bac
     MarkWriter writer(marks);
     Verdict verdict;  // Local, so that threads don't count in one cache line.
     while (const auto event = events.next()) {
-      check_event(*event, spool.take(*event), exchange, standstills, arrivals, writer, verdict);
+      check_event(*event, spool, exchange, standstills, arrivals, writer, verdict);
     }
     writer.flush();
     findings[thread].verdict = verdict;
@@ -74,7 +74,7 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Background bac
   in_parallel(findings.size(), [&](size_t thread) {
     Findings& found = findings[thread];
     while (const auto block = blocks.next()) {
-      found.blocks.push_back(check_block(*block, marks.take(*block), standstills, found.verdict));
+      found.blocks.push_back(check_block(*block, marks, standstills, found.verdict));
     }
   });
 

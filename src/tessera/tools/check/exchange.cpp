@@ -14,7 +14,7 @@ namespace tessera::check {
 namespace {
 
 // Covers the record's format too, since chunks cross these links.
-constexpr uint32_t kExchangeVersion = 1;
+constexpr uint32_t kExchangeVersion = 2;
 constexpr size_t kMaxHelloBytes = 64;
 // The tightest of these round trips bounds a clock.
 constexpr int kClockProbes = 8;
@@ -34,6 +34,7 @@ struct KeyAnd {
 
 struct Parcel {
   uint64_t key = 0;
+  std::optional<uint64_t> first;
   ByteView bytes;
 };
 
@@ -73,8 +74,9 @@ ClockOffset probe_clock(const Link& link, Duration shift) {
 void send_keys(const Link& link, Spool& spool, const std::vector<uint64_t>& keys) {
   Bytes message;
   for (const uint64_t key : keys) {
-    for (const Chunk& chunk : spool.take(key)) {
-      Writer(message).put(Parcel{key, chunk.bytes});
+    for (Chunk& chunk : spool.take(key)) {
+      const std::optional<uint64_t> first = chunk.first;
+      Writer(message).put(Parcel{key, first, spool.read(std::move(chunk))});
       if (message.size() >= kShuffleMessageBytes) link.send(std::exchange(message, {}));
     }
   }
@@ -87,7 +89,7 @@ void receive_keys(const Link& link, uint32_t origin, Spool& spool) {
     for (Reader reader(message); !reader.done();) {
       Parcel parcel;
       if (!reader.get(parcel)) throw std::runtime_error("a bench process sent a damaged record");
-      spool.add(parcel.key, {origin, copy_of(parcel.bytes)});
+      spool.add(parcel.key, {origin, parcel.first, copy_of(parcel.bytes)});
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "tessera/base/codec.h"
 
@@ -26,11 +27,12 @@ struct Step {
   int64_t wait_us = 0;
 };
 
-std::vector<Mark> unpack(const std::vector<Chunk>& chunks) {
+std::vector<Mark> unpack(uint64_t block, Spool& spool) {
   std::vector<Mark> marks;
-  for (const Chunk& chunk : chunks) {
+  for (Chunk& chunk : spool.take(block)) {
+    const Bytes bytes = spool.read(std::move(chunk));
     Mark mark;
-    Reader reader(chunk.bytes);
+    Reader reader(bytes);
     for (Step step; !reader.done();) {
       if (!reader.get(step)) throw std::runtime_error("the record is damaged");
       mark.stamp.position += step.position;
@@ -103,10 +105,11 @@ void MarkWriter::flush() {
   buffered_bytes_ = 0;
 }
 
-BlockEdges check_block(uint64_t block, const std::vector<Chunk>& chunks, Standstills standstills,
-                       Verdict& verdict) {
-  std::vector<Mark> marks = unpack(chunks);
-  std::ranges::sort(marks, {}, [](const Mark& mark) { return mark.stamp.position; });
+BlockEdges check_block(uint64_t block, Spool& spool, Standstills standstills, Verdict& verdict) {
+  std::vector<Mark> marks = unpack(block, spool);
+  boost::sort::pdqsort_branchless(marks.begin(), marks.end(), [](const Mark& a, const Mark& b) {
+    return a.stamp.position < b.stamp.position;
+  });
   BlockEdges edges{block, marks.at(0), marks.back(), marks.front(), marks.front()};
   size_t seen = 0;  // sent_last covers the marks before this one: always whole entries.
   for (size_t i = 0; i < marks.size(); ++i) {

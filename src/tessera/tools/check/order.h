@@ -48,8 +48,8 @@ struct BlockEdges {
   Mark ended_first;
 };
 
-BlockEdges check_block(uint64_t block, const std::vector<Chunk>& chunks, Standstills standstills,
-                       Verdict& verdict);
+// Takes the block's marks from the spool.
+BlockEdges check_block(uint64_t block, Spool& spool, Standstills standstills, Verdict& verdict);
 void check_between_blocks(std::vector<BlockEdges> blocks, Standstills standstills,
                           Verdict& verdict);
 

@@ -37,6 +37,13 @@ api::SeatRuns without(const api::SeatRuns& seats, const api::SeatRuns& removed) 
   return left;
 }
 
+api::Places without(const api::Places& places, const api::Places& removed) {
+  const int left = places.standing.count - removed.standing.count;
+  return {without(places.seats, removed.seats),
+          left > 0 ? api::Standing{places.standing.pool, static_cast<uint16_t>(left)}
+                   : api::Standing{}};
+}
+
 bool includes(const api::Places& whole, const api::Places& part) {
   const auto in_whole = [&](api::SeatRun run) { return covers(whole.seats, run); };
   return std::ranges::all_of(part.seats, in_whole) &&

@@ -12,6 +12,8 @@ std::optional<api::Places> tidy(api::Places places);
 
 // It goes through `seats` one by one, so they must be few.
 api::SeatRuns without(const api::SeatRuns& seats, const api::SeatRuns& removed);
+// The same, where any standing places are of one pool. Their count stops at 0.
+api::Places without(const api::Places& places, const api::Places& removed);
 // Whether `whole` has all of the part's seats, and as many standing places in the same pool.
 bool includes(const api::Places& whole, const api::Places& part);
 

@@ -1,13 +1,12 @@
 #include "tessera/tools/check/record.h"
 
 #include "tessera/base/codec.h"
-#include "tessera/tickets/api/result.h"
+#include "tessera/tickets/api/command.h"
 #include "tessera/tools/check/tag.h"
 
 namespace tessera::check {
 namespace {
 
-constexpr size_t kChunkBytes = 64 * kKiB;
 // Over one recorder's open chunks, however many events there are.
 constexpr size_t kMaxBufferedBytes = 16 * kMiB;
 // Shorter results stay whole, so that a wrong one can be shown.
@@ -19,12 +18,23 @@ enum Flag : uint8_t {
   kFromOperator = 4,
   kResultIsDigest = 8,
   kNotSent = 16,
+  kHasId = 32,
+  kHasPayload = 64,
+  kOtherEvent = 128,
 };
 
 // A client's IDs stay next to each other, which keeps sorting them cheap.
-Checksum id_digest(const RequestId& id) {
+uint64_t id_digest(uint64_t event, const RequestId& id) {
   const ByteView client(reinterpret_cast<const uint8_t*>(&id.client), sizeof id.client);
-  return {checksum_of(client).value + id.counter};
+  return checksum_of(client, event).value + id.counter;
+}
+
+// The two refusals speak of other tries, and the model must know beforehand whether to keep a feed.
+bool is_step(const Call& call) {
+  if (call.fate != Fate::kAnswered) return false;
+  if (!call.write) return !holds<api::ReadChanges, api::Command>(call.command);
+  return call.only_try && !is_status(call.result, api::Status::kIdReused) &&
+         !is_status(call.result, api::Status::kEventArchived);
 }
 
 void shrink(api::Order& order) {
@@ -49,90 +59,134 @@ Bytes without_payloads(ByteView bytes) {
 
 Bytes payload_token(Checksum payload) { return payload == Checksum{} ? Bytes() : encode(payload); }
 
+bool Recorded::got(api::Status status) const { return answered && is_status(result, status); }
+
+[[gnu::flatten]] void Packer::add(const Recorded& call) {
+  const auto flags = static_cast<uint8_t>(
+      (call.write ? kWrite : 0) | (call.answered ? kAnswered : 0) |
+      (call.from_operator ? kFromOperator : 0) | (call.result_is_digest ? kResultIsDigest : 0) |
+      (call.not_sent ? kNotSent : 0) | (kind_ == kTries ? kHasId : 0) |
+      (call.payload != Checksum{} ? kHasPayload : 0) |
+      (std::exchange(last_.event, call.event) != call.event ? kOtherEvent : 0));
+  const auto step = [](auto& last, auto next) {
+    return static_cast<int64_t>(next - std::exchange(last, next));
+  };
+  Writer out(bytes_);
+  if (call.answered) {
+    out.put(flags, step(last_.sent_us, call.sent_us), call.command, call.result,
+            step(last_.ended_us, call.ended_us), step(last_.stamp.position, call.stamp.position),
+            step(last_.stamp.time, call.stamp.time));
+    first_ = std::min(first_, call.stamp.position);
+  } else {
+    out.put(flags, step(last_.sent_us, call.sent_us), call.command);
+  }
+  if ((flags & kHasId) != 0) out.put(Checksum{call.id});
+  if ((flags & kHasPayload) != 0) out.put(call.payload);
+  if ((flags & kOtherEvent) != 0) out.put(call.event);
+}
+
+Chunk Packer::take() {
+  Chunk chunk{.origin = origin_, .bytes = bytes_};
+  if (kind_ == kSteps) chunk.first = first_;
+  bytes_.clear();
+  last_ = {};
+  first_ = UINT64_MAX;
+  return chunk;
+}
+
 void Recorder::record(const Call& call) {
   const bool answered = call.fate == Fate::kAnswered;
-  const Bytes shrunk = answered ? without_payloads(call.result) : Bytes();
-  const ByteView result = shrunk.empty() ? call.result : ByteView(shrunk);
+  const bool step = is_step(call);
+  Bytes shrunk = answered ? without_payloads(call.result) : Bytes();
+  ByteView result = shrunk.empty() ? call.result : ByteView(shrunk);
   const bool as_digest = answered && !call.write && result.size() > kMaxWholeReadBytes &&
                          call.event != api::kCatalogue;
+  if (as_digest) result = shrunk = encode(checksum_of(result));
+  const bool needs_payload = step ? holds<api::Purchase, api::Command>(call.command) ||
+                                        holds<api::ChangeOrder, api::Command>(call.command)
+                                  : call.write;
 
-  Stream& stream = streams_[call.event];
-  const size_t size_before = stream.bytes.size();
-  Writer out(stream.bytes);
-  out.put(static_cast<uint8_t>((call.write ? kWrite : 0) | (answered ? kAnswered : 0) |
-                               (call.from_operator ? kFromOperator : 0) |
-                               (as_digest ? kResultIsDigest : 0) |
-                               (call.fate == Fate::kNotSent ? kNotSent : 0)),
-          (call.sent - stream.sent).count(), call.command);
-  stream.sent = call.sent;
-  if (call.write) out.put(id_digest(call.id), call.payload);
-  if (answered) {
-    out.put((call.ended - call.sent).count(),
-            static_cast<int64_t>(call.stamp.position - stream.stamp.position),
-            static_cast<int64_t>(call.stamp.time - stream.stamp.time));
-    stream.stamp = call.stamp;
-    if (as_digest) {
-      out.put(uint8_t{sizeof(Checksum)}, checksum_of(result));
-    } else {
-      out.put(result);
-    }
-  }
-
-  buffered_bytes_ += stream.bytes.size() - size_before;
-  if (stream.bytes.size() >= kChunkBytes) {
-    buffered_bytes_ -= stream.bytes.size();
-    spool_.add(call.event, {.bytes = copy_of(stream.bytes)});
-    stream.bytes.clear();
-    stream.sent = {};
-    stream.stamp = {};
+  const uint64_t key = api::tenant_of(call.event);
+  Stream& stream = streams_[key];
+  stream.last_call = ++calls_;
+  Packer& packer = step ? stream.steps : stream.tries;
+  const size_t size_before = packer.size();
+  packer.add({.event = call.event,
+              .id = step ? 0 : id_digest(call.event, call.id),
+              .payload = needs_payload ? call.payload : Checksum{},
+              .sent_us = call.sent.time_since_epoch().count(),
+              .ended_us = call.ended.time_since_epoch().count(),
+              .stamp = call.stamp,
+              .command = call.command,
+              .result = result,
+              .write = call.write,
+              .answered = answered,
+              .not_sent = call.fate == Fate::kNotSent,
+              .from_operator = call.from_operator,
+              .result_is_digest = as_digest});
+  buffered_bytes_ += packer.size() - size_before;
+  if (packer.full()) {
+    hand_over(key, packer);
   } else if (buffered_bytes_ > kMaxBufferedBytes) {
-    hand_over_largest();
+    make_room();
   }
 }
 
+void Recorder::hand_over(uint64_t key, Packer& packer) {
+  buffered_bytes_ -= packer.size();
+  spool_.add(key, packer.take());
+}
+
 // A few chunks at a time, since the load's timing must not notice.
-void Recorder::hand_over_largest() {
+void Recorder::make_room() {
   constexpr int kChunksAtOnce = 16;
+  // An event that had none of so many calls has most likely been replaced.
+  constexpr uint64_t kIdleCalls = 500'000;
   const size_t mean_bytes = buffered_bytes_ / streams_.size();
   int left = kChunksAtOnce;
   for (auto next = streams_.begin(); next != streams_.end() && left > 0;) {
     const auto open = next++;
-    if (open->second.bytes.size() < mean_bytes) continue;
-    buffered_bytes_ -= open->second.bytes.size();
-    spool_.add(open->first, {.bytes = copy_of(open->second.bytes)});
+    auto& [key, stream] = *open;
+    const bool idle = calls_ - stream.last_call > kIdleCalls;
+    if (!idle && stream.steps.size() + stream.tries.size() < mean_bytes) continue;
+    hand_over(key, stream.steps);
+    hand_over(key, stream.tries);
     streams_.erase(open);
     --left;
   }
 }
 
 void Recorder::flush() {
-  for (auto& [event, stream] : streams_) spool_.add(event, {.bytes = std::move(stream.bytes)});
+  for (auto& [key, stream] : streams_) {
+    hand_over(key, stream.steps);
+    hand_over(key, stream.tries);
+  }
   streams_.clear();
-  buffered_bytes_ = 0;
 }
 
-void unpack_calls(ByteView chunk, std::vector<Recorded>& calls) {
-  int64_t sent_us = 0;
-  Stamp stamp;
+[[gnu::flatten]] void unpack_calls(ByteView chunk, std::vector<Recorded>& calls) {
+  Recorded last;
   for (Reader in(chunk); !in.done();) {
     Recorded& call = calls.emplace_back();
     uint8_t flags = 0;
     int64_t sent_step = 0;
-    int64_t wait_us = 0;
+    int64_t ended_step = 0;
     int64_t position_step = 0;
     int64_t time_step = 0;
     Checksum id;
     if (!in.get(flags, sent_step, call.command) ||
-        ((flags & kWrite) != 0 && !in.get(id, call.payload)) ||
-        ((flags & kAnswered) != 0 && !in.get(wait_us, position_step, time_step, call.result))) {
+        ((flags & kAnswered) != 0 && !in.get(call.result, ended_step, position_step, time_step)) ||
+        ((flags & kHasId) != 0 && !in.get(id)) ||
+        ((flags & kHasPayload) != 0 && !in.get(call.payload)) ||
+        ((flags & kOtherEvent) != 0 && !in.get(last.event))) {
       throw std::runtime_error("the record is damaged");
     }
-    sent_us += sent_step;
-    stamp = {stamp.position + position_step, stamp.time + time_step};
+    last.stamp = {last.stamp.position + position_step, last.stamp.time + time_step};
+    call.event = last.event;
     call.id = id.value;
-    call.sent_us = sent_us;
-    call.ended_us = sent_us + wait_us;
-    call.stamp = stamp;
+    call.sent_us = last.sent_us += sent_step;
+    call.ended_us = last.ended_us += ended_step;
+    call.stamp = last.stamp;
     call.write = (flags & kWrite) != 0;
     call.answered = (flags & kAnswered) != 0;
     call.not_sent = (flags & kNotSent) != 0;

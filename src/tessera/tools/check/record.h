@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "tessera/replication/wire/request.h"
+#include "tessera/tickets/api/result.h"
 #include "tessera/tools/check/spool.h"
 
 namespace tessera::check {
@@ -28,36 +29,14 @@ struct Call {
   Stamp stamp;                // Of an answered call.
   ByteView result;            // Of an answered call: an encoded api::Result.
   bool from_operator = true;  // Whether the client had the operator's key.
-};
-
-// Packs one thread's calls, in any order, into about 60 bytes each. It allocates by the chunk.
-class Recorder {
- public:
-  explicit Recorder(Spool& spool) : spool_(spool) {}
-  Recorder(const Recorder&) = delete;
-  ~Recorder() { flush(); }
-
-  void record(const Call& call);
-  // Hands everything to the spool. Flush or destroy each recorder before the check.
-  void flush();
-
- private:
-  // An event's open chunk. Times and positions are written as steps from the previous call's.
-  struct Stream {
-    Bytes bytes;
-    Instant sent;
-    Stamp stamp;
-  };
-
-  void hand_over_largest();
-
-  Spool& spool_;
-  absl::flat_hash_map<uint64_t, Stream> streams_;
-  size_t buffered_bytes_ = 0;
+  // No earlier call had its ID, and if this one is answered no later one will. The record then
+  // needs neither the ID nor a payload that the event does not keep.
+  bool only_try = false;
 };
 
 // A call as the record keeps it. The views point into a chunk.
 struct Recorded {
+  uint64_t event = 0;
   uint64_t id = 0;  // A digest of the request ID.
   Checksum payload;
   int64_t sent_us = 0;
@@ -70,6 +49,66 @@ struct Recorded {
   bool not_sent = false;
   bool from_operator = false;
   bool result_is_digest = false;  // Long results of reads are kept as their encoded Checksum.
+
+  [[nodiscard]] bool got(api::Status status) const;
+};
+
+// Packs calls into chunks. Times and positions are written as steps from the previous call's.
+class Packer {
+ public:
+  enum Kind : uint8_t {
+    kSteps,  // Answered calls that the model replays as they are. They need no ID.
+    kTries,  // Calls that must be looked at before the replay.
+  };
+  explicit Packer(Kind kind, uint32_t origin = Chunk::kHere) : kind_(kind), origin_(origin) {}
+
+  void add(const Recorded& call);
+  [[nodiscard]] size_t size() const { return bytes_.size(); }
+  [[nodiscard]] bool full() const { return size() >= kChunkBytes; }
+  // All that has been added since the last time.
+  Chunk take();
+
+ private:
+  static constexpr size_t kChunkBytes = 60 * kKiB;
+
+  Kind kind_;
+  uint32_t origin_;
+  Bytes bytes_;
+  struct {
+    uint64_t event = 0;
+    int64_t sent_us = 0;
+    int64_t ended_us = 0;
+    Stamp stamp;
+  } last_;
+  Position first_ = UINT64_MAX;
+};
+
+// Takes one thread's calls, in any order. It allocates by the chunk.
+class Recorder {
+ public:
+  explicit Recorder(Spool& spool) : spool_(spool) {}
+  Recorder(const Recorder&) = delete;
+  ~Recorder() { flush(); }
+
+  void record(const Call& call);
+  // Hands everything to the spool. Flush or destroy each recorder before the check.
+  void flush();
+
+ private:
+  // An event's open chunks.
+  struct Stream {
+    Packer steps{Packer::kSteps};
+    Packer tries{Packer::kTries};
+    uint64_t last_call = 0;
+  };
+
+  void hand_over(uint64_t key, Packer& packer);
+  void make_room();
+
+  Spool& spool_;
+  absl::flat_hash_map<uint64_t, Stream> streams_;
+  size_t buffered_bytes_ = 0;
+  uint64_t calls_ = 0;
 };
 
 // Appends the chunk's calls, with the times of its origin's clock.

@@ -6,9 +6,9 @@
 
 namespace tessera::check {
 
-// The exchange tells the clocks of the chunks' origins. Each request's place in the log goes to
-// `marks`.
-void check_event(uint64_t event, const std::vector<Chunk>& chunks, const Exchange& exchange,
-                 Standstills standstills, Arrivals arrivals, MarkWriter& marks, Verdict& verdict);
+// Takes the event's chunks from the spool. The exchange tells the clocks of their origins. Each
+// request's place in the log goes to `marks`.
+void check_event(uint64_t event, Spool& spool, const Exchange& exchange, Standstills standstills,
+                 Arrivals arrivals, MarkWriter& marks, Verdict& verdict);
 
 }  // namespace tessera::check

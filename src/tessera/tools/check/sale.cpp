@@ -26,22 +26,30 @@ api::Standing standing(uint16_t pool, int count) {
 
 }  // namespace
 
-Sale::Sale(const api::Manifest& manifest, Bytes packed_manifest, bool keep_feed, uint64_t base)
-    : base_(base),
+Sale::Sale(api::EventId id, const Kin& kin, const api::Manifest& manifest, Bytes packed_manifest,
+           bool keep_feed, uint64_t base)
+    : id_(id),
+      kin_(kin),
+      base_(base),
       editions_{{manifest.terms}},
       packed_manifest_(std::move(packed_manifest)),
       keep_feed_(keep_feed) {
   for (const api::Tier& tier : manifest.tiers) editions_[0].prices.push_back(tier.price);
   venue_.grow(manifest);
+  seating_ = {digest_of(encode(manifest.sections)),
+              {},
+              manifest.sections.size(),
+              static_cast<uint32_t>(venue_.seats().size())};
+  for (const api::Tier& tier : manifest.tiers) seating_.tiers.push_back(tier.name);
   for (const api::Channel& channel : manifest.channels) set_aside(channel);
 }
 
 Result Sale::apply(const api::Command& command, const Circumstances& circumstances) {
   at_ = circumstances;
   expire_holds();
-  return std::visit(
+  Result result = std::visit(
       [this]<class T>(const T& typed) -> Result {
-        if constexpr (api::CatalogueCommand<T> || api::PlacementCommand<T> ||
+        if constexpr (api::CatalogueCommand<T> || api::PlacementCommand<T> || api::FeedCommand<T> ||
                       std::same_as<T, api::CreateEvent>) {
           return Status::kInvalid;
         } else {
@@ -49,6 +57,8 @@ Result Sale::apply(const api::Command& command, const Circumstances& circumstanc
         }
       },
       command);
+  at_.new_hold.reset();
+  return result;
 }
 
 void Sale::expire_holds() {
@@ -92,23 +102,27 @@ const Sale::Channel* Sale::channel_named(const std::string& name) const {
 }
 
 api::SaleState Sale::sale_state(const Channel& channel) const {
+  if (cancelled_) return api::SaleState::kCancelled;
   const api::Terms& terms = editions_.back().terms;
   if (at_.now < (channel.opens_at != 0 ? channel.opens_at : terms.opens_at))
     return api::SaleState::kNotOpen;
   const UnixMs closes_at = channel.closes_at != 0 ? channel.closes_at : terms.closes_at;
   if (closes_at != 0 && at_.now >= closes_at) return api::SaleState::kClosed;
-  return paused_ ? api::SaleState::kPaused : api::SaleState::kOpen;
+  return paused_ || (series() != nullptr && series()->paused_) ? api::SaleState::kPaused
+                                                               : api::SaleState::kOpen;
 }
 
 Status Sale::may_hold(const Places& places, const Channel* channel) const {
   if (!venue_.has(places)) return Status::kUnknownSeat;
   if (channel == nullptr) return Status::kUnknownChannel;
   constexpr std::array kBySaleState = {Status::kOk, Status::kNotOpen, Status::kClosed,
-                                       Status::kPaused};
+                                       Status::kPaused, Status::kCancelled};
   return kBySaleState.at(static_cast<size_t>(sale_state(*channel)));
 }
 
 Result Sale::run(const api::HoldSeats& command) {
+  if (const Status status = note_replaced(command.buyer, command.replaces); status != Status::kOk)
+    return status;
   const auto places = tidy({command.seats, command.standing});
   if (!places || places->seats.empty() || count_of(*places) > api::kMaxPlacesPerHold) {
     return Status::kInvalid;
@@ -122,6 +136,8 @@ Result Sale::run(const api::HoldSeats& command) {
 }
 
 Result Sale::run(const api::HoldBest& command) {
+  if (const Status status = note_replaced(command.buyer, command.replaces); status != Status::kOk)
+    return status;
   if (command.count < 1 || command.count > api::kMaxParty ||
       uint32_t{command.count} + command.standing.count > api::kMaxPlacesPerHold) {
     return Status::kInvalid;
@@ -144,6 +160,8 @@ Result Sale::run(const api::HoldBest& command) {
 }
 
 Result Sale::run(const api::HoldStanding& command) {
+  if (const Status status = note_replaced(command.buyer, command.replaces); status != Status::kOk)
+    return status;
   const Places places{.standing = command.standing};
   if (count_of(places) == 0 || count_of(places) > api::kMaxPlacesPerHold) return Status::kInvalid;
   const Channel* channel = channel_named(command.channel);
@@ -157,29 +175,39 @@ Result Sale::grant(api::BuyerId buyer_id, const Places& places, const Channel& c
   const auto [pool, standing_count] = places.standing;
   if (standing_count > 0 && venue_.pools()[pool].seen_by(channel.number).free < standing_count)
     return Status::kSoldOut;
+  const auto more = static_cast<int64_t>(count_of(places));
+  const auto [where, fewer] = replaced_.value_or(std::pair(this, 0));
+  if (is_too_much(buyer_id, more - (where == this ? fewer : 0))) return Status::kOverLimit;
+  if (only_trying_) return api::Held{.places = places};
+  if (is_too_much_for_series(buyer_id, more - fewer)) return Status::kOverSeriesLimit;
+  api::Held held = enter_hold(buyer_id, places, channel, terms.hold_ms);
+  holds_.back().for_exchange = replaced_.has_value();
+  return held;
+}
+
+// A package's part has no ID, and is not listed among its buyer's holds.
+api::Held Sale::enter_hold(api::BuyerId buyer_id, const Places& places, const Channel& channel,
+                           uint64_t hold_ms) {
   Buyer& buyer = buyers_[buyer_id];
-  if (terms.max_per_buyer != 0 && buyer.places + count_of(places) > terms.max_per_buyer) {
-    return Status::kOverLimit;
-  }
-  const UnixMs deadline = at_.now + terms.hold_ms;
+  const api::HoldId id = at_.new_hold.value_or(api::HoldId{});
+  const UnixMs deadline = at_.now + hold_ms;
   const api::Money total = price_of(places, revision());
-  holds_.push_back({.info = {at_.new_hold, buyer_id, places, total, deadline, revision()},
+  holds_.push_back({.info = {id, buyer_id, places, total, deadline, revision()},
                     .created = at_.now,
                     .buyers_previous = buyer.newest_hold,
                     .channel = channel.number});
   const auto number = static_cast<uint32_t>(holds_.size());
-  buyer.newest_hold = number;
   buyer.places += count_of(places);
-  hold_numbers_[at_.new_hold.value] = number;
+  if (at_.new_hold) hold_numbers_[id.value] = buyer.newest_hold = number;
   deadlines_.emplace(deadline, number);
   venue_.claim(places, channel.number, SeatState::kFree, SeatState::kHeld);
-  if (channel.number != 0 && standing_count > 0)
+  if (channel.number != 0 && places.standing.count > 0)
     note({.kind = ChangeKind::kUnblocked,
           .time = at_.now,
           .places = {{}, places.standing},
           .revision = revision()});
   note({ChangeKind::kHeld, at_.now, places, number, 0, deadline, 0, revision()});
-  return api::Held{at_.new_hold, places, total, terms.hold_ms, revision()};
+  return {id, places, total, hold_ms, revision()};
 }
 
 Result Sale::run(const api::Extend& command) {
@@ -189,12 +217,16 @@ Result Sale::run(const api::Extend& command) {
   const api::Terms& terms = editions_[counted(hold.info.revision)].terms;
   const uint64_t cap_ms = terms.max_hold_ms != 0 ? terms.max_hold_ms : 2 * terms.hold_ms;
   const UnixMs wanted = at_.now + std::min(command.for_ms, hold.created + cap_ms - at_.now);
-  if (wanted > hold.info.deadline) {
-    hold.info.deadline = wanted;
-    deadlines_.emplace(wanted, number);
-    note({ChangeKind::kExtended, at_.now, {}, number, 0, wanted, 0, hold.info.revision});
-  }
+  if (wanted > hold.info.deadline) extend(number, wanted);
   return api::Extended{hold.info.deadline - at_.now};
+}
+
+void Sale::extend(uint32_t number, UnixMs deadline) {
+  api::HoldInfo& hold = holds_[number - 1].info;
+  hold.deadline = deadline;
+  deadlines_.emplace(deadline, number);
+  note({ChangeKind::kExtended, at_.now, {}, number, 0, deadline, 0, hold.revision});
+  for_each_part(number, [deadline](Sale& date, uint32_t part) { date.extend(part, deadline); });
 }
 
 Result Sale::run(const api::Release& command) {
@@ -202,76 +234,114 @@ Result Sale::run(const api::Release& command) {
   if (command.part && !part) return Status::kInvalid;
   const uint32_t number = number_of(command.hold);
   if (status_of(number) != Status::kOk) return status_of(number);
+  const Places& held = holds_[number - 1].info.places;
+  if (part && !includes(held, *part)) return Status::kNotInHold;
+  release(number, part.value_or(held));
+  for_each_part(number, [](Sale& date, uint32_t own) {
+    date.release(own, Places(date.holds_[own - 1].info.places));
+  });
+  return Status::kOk;
+}
+
+void Sale::release(uint32_t number, const Places& freed) {
   Hold& hold = holds_[number - 1];
   Places& held = hold.info.places;
-  const Places freed = part.value_or(held);
-  if (!includes(held, freed)) return Status::kNotInHold;
-
   held = {without(held.seats, freed.seats),
           standing(held.standing.pool, held.standing.count - freed.standing.count)};
   hold.info.total = price_of(held, hold.info.revision);
   if (count_of(held) == 0) hold.status = Status::kReleased;
   give_back(hold.info.buyer, hold.channel, SeatState::kHeld,
             {ChangeKind::kReleased, at_.now, freed, number, 0, 0, 0, hold.info.revision});
-  return Status::kOk;
 }
 
 Result Sale::run(const api::Purchase& command) {
-  if (command.reference.size() > api::kMaxReferenceBytes) return Status::kInvalid;
   const uint32_t number = number_of(command.hold);
   const Status status = status_of(number);
+  if (status == Status::kOk && holds_[number - 1].for_exchange) {
+    const Status limits = may_have(holds_[number - 1].info.buyer, 0);
+    if (limits != Status::kOk) return limits;
+  }
+  if (command.reference.size() > api::kMaxReferenceBytes) return Status::kInvalid;
   if (status != Status::kOk && status != Status::kAlreadyPurchased) return status;
-  Hold& hold = holds_[number - 1];
-  if (status == Status::kAlreadyPurchased) return receipt_of(hold.order);
-  if (references_.contains(command.reference)) return Status::kReferenceTaken;
+  if (status == Status::kOk) {
+    if (references_.contains(command.reference)) return Status::kReferenceTaken;
+    sell_parts(number, sell(number, command.reference, at_.payload));
+  }
+  return receipt_of(holds_[number - 1].order);
+}
 
+api::Order& Sale::sell(uint32_t number, const std::string& reference, Checksum payload) {
+  Hold& hold = holds_[number - 1];
   hold.status = Status::kAlreadyPurchased;
   hold.order = shown(orders_.size() + 1);
-  if (!command.reference.empty()) references_[command.reference] = hold.order;
+  if (!reference.empty()) references_[reference] = hold.order;
   orders_.push_back(
       {.info = {.id = hold.order,
                 .buyer = hold.info.buyer,
-                .reference = command.reference,
+                .reference = reference,
                 .time = at_.now,
                 .places = hold.info.places,
                 .total = hold.info.total,
-                .payload = payload_token(at_.payload),
+                .payload = payload_token(payload),
                 .revision = hold.info.revision},
        .buyers_previous = std::exchange(buyers_[hold.info.buyer].newest_order, hold.order),
-       .channel = hold.channel});
+       .channel = hold.channel,
+       .hold = number});
   venue_.claim(hold.info.places, hold.channel, SeatState::kHeld, SeatState::kSold);
   note(
       {ChangeKind::kSold, at_.now, hold.info.places, number, hold.order, 0, 0, hold.info.revision});
-  return api::Purchased{hold.order, hold.info.total};
+  return orders_.back().info;
 }
 
 Result Sale::receipt_of(api::OrderId id) const {
   const api::Order& order = orders_[counted(id) - 1].info;
-  const auto refunded = static_cast<uint32_t>(count_of(order.refunded));
-  if (refunded == count_of(order.places)) return api::OrderRefunded{id};
-  return api::Purchased{id, order.total, {refunded, order.refunded_total}};
+  auto refunded = static_cast<uint32_t>(count_of(order.refunded));
+  uint64_t places = count_of(order.places);
+  if (!order.lineage.parts.empty()) {
+    const Package& package = packages_.at(orders_[counted(id) - 1].hold);
+    std::tie(places, refunded) = std::pair(package.places, package.refunded);
+  }
+  if (refunded == places) return api::OrderRefunded{id};
+  return api::Purchased{id, order.total, {refunded, order.refunded_total}, order.lineage.parts};
 }
 
 Result Sale::run(const api::Refund& command) {
   const auto part = command.part ? tidy_part(*command.part) : std::nullopt;
   if (command.part && !part) return Status::kInvalid;
   if (!has_order(command.order)) return Status::kUnknownOrder;
-  api::Order& order = orders_[counted(command.order) - 1].info;
-  const Places asked = part.value_or(order.places);
-  if (!includes(order.places, asked)) return Status::kNotInOrder;
+  const api::Order& order = order_at(command.order).info;
+  const Places own = without(order.places, order.lineage.passed);
+  const Places asked = part.value_or(own);
+  if (!includes(own, asked)) return Status::kNotInOrder;
+  const Channel* channel = channel_named(command.channel);
+  if (channel == nullptr) return Status::kUnknownChannel;
 
-  const uint16_t pool = order.places.standing.pool;
-  const Places freed{without(asked.seats, order.refunded.seats),
-                     standing(pool, asked.standing.count - order.refunded.standing.count)};
-  if (count_of(freed) == 0) return api::Refunded{};
-  const api::SeatRuns kept =
-      without(without(order.places.seats, order.refunded.seats), freed.seats);
-  order.refunded = {without(order.places.seats, kept),
-                    standing(pool, order.refunded.standing.count + freed.standing.count)};
+  const Places freed = without(asked, order.refunded);
+  const bool is_package = !order.lineage.parts.empty();
+  const api::Refunded refunded =
+      is_package ? refund_parts(order) : refund(order_at(order.id), freed, channel->number);
+  const api::OrderId package = is_package ? order.id : order.lineage.package;
+  if (package != 0 && refunded.places > 0)
+    series()->note_in_package(package, refunded, ChangeKind::kRefunded);
+  return refunded;
+}
+
+Places Sale::kept_of(const api::Order& order) {
+  return without(without(order.places, order.refunded), order.lineage.passed);
+}
+
+api::Refunded Sale::refund(Order& whole, const Places& freed, ChannelNumber to) {
+  if (count_of(freed) == 0) return {};
+  if (to != 0) {
+    if (!channels_at_revision_) channels_at_revision_ = manifest().channels;
+    venue_.change(freed.seats, [to](Venue::Seat& seat) { seat.channel = to; });
+  }
+  api::Order& order = whole.info;
+  order.refunded = without(order.places, without(without(order.places, order.refunded), freed));
   order.refunded_total = price_of(order.refunded, order.revision);
-  give_back(order.buyer, orders_[counted(order.id) - 1].channel, SeatState::kSold,
+  give_back(order.buyer, whole.channel, SeatState::kSold,
             {ChangeKind::kRefunded, at_.now, freed, 0, order.id, 0, 0, order.revision});
-  return api::Refunded{static_cast<uint32_t>(count_of(freed)), price_of(freed, order.revision)};
+  return {static_cast<uint32_t>(count_of(freed)), price_of(freed, order.revision)};
 }
 
 // 0 for a hold that was never issued.

@@ -17,15 +17,19 @@ struct Circumstances {
   UnixMs now = 0;
   Checksum payload;
   // What a granted hold is to be called. Real IDs are enciphered, so the model learns them.
-  api::HoldId new_hold;
+  std::optional<api::HoldId> new_hold;
 };
 
 // Results are as the record keeps them: an order's payload is its payload_token().
 class Sale {
  public:
+  // The live events of a series, itself included. All must have been taken to a command's time.
+  using Kin = absl::flat_hash_map<api::EventId, Sale*>;
+
   // The manifest must be valid. The feed is large, so it is kept only for a record that reads it.
   // Its holds, orders, changes and later revisions are numbered from `base` + 1.
-  Sale(const api::Manifest& manifest, Bytes packed_manifest, bool keep_feed, uint64_t base);
+  Sale(api::EventId id, const Kin& kin, const api::Manifest& manifest, Bytes packed_manifest,
+       bool keep_feed, uint64_t base);
 
   // Takes any command but CreateEvent and the catalogue's. Of Archive it gives only the answer.
   api::Result apply(const api::Command& command, const Circumstances& circumstances);
@@ -33,6 +37,8 @@ class Sale {
   void move_holds(UnixMs from, UnixMs to);
   // Lets time pass until then, and says whether any is still live.
   bool has_holds_at(UnixMs time);
+  // Those that are live and have a part here, before it is archived.
+  void release_packages();
 
   [[nodiscard]] bool has_issued(api::HoldId hold) const {
     return hold_numbers_.contains(hold.value);
@@ -49,12 +55,14 @@ class Sale {
     api::OrderId order = 0;
     uint32_t buyers_previous = 0;
     ChannelNumber channel = 0;
+    bool for_exchange = false;
   };
   struct Order {
     api::Order info;
     api::OrderId buyers_previous = 0;
     ChannelNumber channel = 0;
     bool read_back = false;
+    uint32_t hold = 0;
   };
   struct Buyer {
     uint32_t places = 0;
@@ -72,6 +80,20 @@ class Sale {
     std::vector<api::Money> prices;
     std::optional<uint8_t> decimals;
   };
+  struct Package {
+    std::vector<api::Part> parts;
+    std::vector<uint32_t> holds;  // Each part's number in its date.
+    uint32_t places = 0;
+    uint32_t refunded = 0;
+  };
+  // What it was created with.
+  struct Seating {
+    Digest labels;
+    std::vector<std::string> tiers;
+    size_t sections = 0;
+    uint32_t seats = 0;
+    bool operator==(const Seating&) const = default;
+  };
   using Deadline = std::pair<UnixMs, uint32_t>;  // And the hold's number.
 
   // In sale.cpp.
@@ -82,6 +104,34 @@ class Sale {
   api::Result run(const api::Release& command);
   api::Result run(const api::Purchase& command);
   api::Result run(const api::Refund& command);
+  // In sale_series.cpp.
+  api::Result run(const api::HoldPackage& command);
+  // Both are null unless it is live.
+  [[nodiscard]] Sale* relative(api::EventId event) const;
+  [[nodiscard]] Sale* series() const;
+  [[nodiscard]] uint32_t places_in_series(api::BuyerId buyer) const;
+  [[nodiscard]] bool is_too_much_for_series(api::BuyerId buyer, int64_t more) const;
+  // Both give a refusal, or a Held with only its places.
+  [[nodiscard]] api::Result choose_same_seats(const api::HoldPackage& command,
+                                              const api::Best& best) const;
+  api::Result try_part(api::BuyerId buyer, const api::Wish& wish);
+  api::Held grant_package(api::BuyerId buyer, const std::vector<api::Wish>& wishes);
+  // Of a live hold, if it is a package.
+  void for_each_part(uint32_t hold, const std::function<void(Sale&, uint32_t)>& visit) const;
+  void sell_parts(uint32_t hold, api::Order& order);
+  [[nodiscard]] api::Refunded refund_parts(const api::Order& order) const;
+  void note_in_package(api::OrderId id, api::Refunded refunded, api::ChangeKind kind);
+  // In sale_changes.cpp.
+  api::Result run(const api::ChangeOrder& asked);
+  // This one or a live date, or else null.
+  Sale* event_named(api::EventId event);
+  // Comes first for each hold.
+  api::Status note_replaced(api::BuyerId buyer, api::OrderRef replaces);
+  [[nodiscard]] bool is_too_much(api::BuyerId buyer, int64_t more) const;
+  [[nodiscard]] api::Status may_have(api::BuyerId buyer, int64_t more) const;
+  api::Status may_take(const api::ChangeOrder& command, const api::Order& order);
+  api::OrderChanged change(const api::ChangeOrder& command);
+  api::OrderId pass_on(Order& old, const api::ChangeOrder& command);
   // In sale_corrections.cpp.
   api::Result run(const api::Amend& command);
   api::Result run(const api::AddSeats& command);
@@ -92,6 +142,7 @@ class Sale {
   api::Result run(const api::Unblock& command);
   api::Result run(const api::Pause& command);
   api::Result run(const api::Resume& command);
+  api::Result run(const api::CancelEvent& command);
   api::Result run(const api::Archive& command);
   // In sale_reads.cpp.
   api::Result run(const api::ReadAvailability& command);
@@ -117,6 +168,15 @@ class Sale {
   [[nodiscard]] api::SaleState sale_state(const Channel& channel) const;
   [[nodiscard]] api::Status may_hold(const api::Places& places, const Channel* channel) const;
   api::Result grant(api::BuyerId buyer, const api::Places& places, const Channel& channel);
+  // These five only do what has been decided.
+  api::Held enter_hold(api::BuyerId buyer, const api::Places& places, const Channel& channel,
+                       uint64_t hold_ms);
+  void extend(uint32_t number, UnixMs deadline);
+  void release(uint32_t number, const api::Places& freed);
+  api::Order& sell(uint32_t number, const std::string& reference, Checksum payload);
+  api::Refunded refund(Order& whole, const api::Places& freed, ChannelNumber to = 0);
+  Order& order_at(api::OrderId id) { return orders_[counted(id) - 1]; }
+  static api::Places kept_of(const api::Order& order);
   [[nodiscard]] uint32_t number_of(api::HoldId hold) const;
   [[nodiscard]] api::Status status_of(uint32_t hold_number) const;
   // Notes the change, which has the places.
@@ -153,6 +213,14 @@ class Sale {
   api::Result set_paused(bool paused);
   void note(api::Change change);
 
+  api::EventId id_;
+  const Kin& kin_;
+  Seating seating_;
+  bool only_trying_ = false;
+  std::optional<std::pair<const Sale*, int64_t>> replaced_;  // Where, and how many places.
+  // Once a refund has changed them.
+  std::optional<std::vector<api::Channel>> channels_at_revision_;
+  absl::flat_hash_map<uint32_t, Package> packages_;  // By their holds' numbers.
   uint64_t base_;
   Venue venue_;
   std::vector<Edition> editions_;  // By revision.
@@ -165,6 +233,7 @@ class Sale {
   bool keep_feed_;
   Circumstances at_;
   bool paused_ = false;
+  bool cancelled_ = false;
   std::deque<Hold> holds_;  // By number less one, as are orders.
   std::deque<Order> orders_;
   absl::flat_hash_map<uint64_t, uint32_t> hold_numbers_;

@@ -30,7 +30,8 @@ api::Manifest Sale::manifest() {
     manifest.decimals = *stated;
     manifest.decimals_assumed = false;
   }
-  manifest.channels.clear();
+  manifest.channels = channels_at_revision_.value_or(std::vector<api::Channel>());
+  if (channels_at_revision_) return manifest;
   for (const auto& [name, channel] : channels_) {
     const auto is_its = [number = channel.number](const Seat& seat) {
       return seat.channel == number;
@@ -166,9 +167,29 @@ Result Sale::run(const api::Pause& /*command*/) { return set_paused(true); }
 Result Sale::run(const api::Resume& /*command*/) { return set_paused(false); }
 
 Result Sale::set_paused(bool paused) {
+  if (cancelled_) return Status::kCancelled;
   if (paused != paused_) note({paused ? ChangeKind::kPaused : ChangeKind::kResumed, at_.now});
   paused_ = paused;
   return Status::kOk;
+}
+
+Result Sale::run(const api::CancelEvent& /*command*/) {
+  if (series() == this) return Status::kInvalid;
+  if (!std::exchange(cancelled_, true)) note({ChangeKind::kPaused, at_.now});
+  release_packages();
+  for (uint32_t number = 1; number <= holds_.size(); ++number) {
+    if (status_of(number) == Status::kOk)
+      release(number, api::Places(holds_[number - 1].info.places));
+  }
+  api::Refunded all;
+  for (Order& order : orders_) {
+    const api::Refunded one = refund(order, kept_of(order.info));
+    if (order.info.lineage.package != 0 && one.places > 0)
+      series()->note_in_package(order.info.lineage.package, one, ChangeKind::kRefunded);
+    all.places += one.places;
+    all.amount += one.amount;
+  }
+  return all;
 }
 
 Result Sale::run(const api::Archive& command) {
@@ -187,8 +208,8 @@ Result Sale::run(const api::Archive& command) {
   api::Seen whole;
   api::Seen bare;
   for (const Order& order : orders_) {
-    whole.add(order.info.id, order.info, order.info.payload_erased, !order.info.payload.empty());
-    bare.add(order.info.id, order.info, order.info.payload_erased, false);
+    whole.add(order.info, !order.info.payload.empty());
+    bare.add(order.info, false);
   }
   if (seen == whole.value()) return Status::kOk;
   if (seen != bare.value()) return Status::kOrdersUnseen;
@@ -202,6 +223,7 @@ bool Sale::may_revise(size_t times, size_t tiers) const {
 
 void Sale::revise(Edition edition) {
   amendments_ += encode(edition) != encode(editions_.back()) ? 1 : 0;
+  channels_at_revision_.reset();
   editions_.push_back(std::move(edition));
   note({.kind = ChangeKind::kAmended, .time = at_.now, .revision = revision()});
 }
@@ -233,6 +255,7 @@ Result Sale::run(const api::Amend& command) {
 }
 
 Result Sale::run(const api::AddSeats& command) {
+  if (series() == this) return Status::kInvalid;
   const std::optional<api::Manifest> wanted =
       api::unpack(command.packed_manifest, api::kMaxManifestBytes);
   if (!wanted || !api::validate_content(*wanted).empty()) return Status::kInvalid;
@@ -301,7 +324,9 @@ Result Sale::run(const api::SetAside& command) {
   for (const api::Share share : command.standing) pools.push_back(share.pool);
   const Selection selection = select(command.seats, command.areas, pools);
   if (selection.status != Status::kOk) return selection.status;
-  if (is_new && selection.all.empty() && pools.empty()) return Status::kUnknownChannel;
+  if (is_new && (!command.allow_empty || series() == this) && selection.all.empty() &&
+      pools.empty())
+    return Status::kUnknownChannel;
   for (const auto& [name, channel] : channels_) {
     if (is_new && compare::likeness(name) == compare::likeness(command.channel))
       return Status::kUnknownChannel;
@@ -323,7 +348,8 @@ Result Sale::run(const api::SetAside& command) {
       return Status::kSoldOut;
     covered = {covered.places + count, covered.taken + taken};
   }
-  if (is_new && covered.places == 0) return Status::kUnknownChannel;
+  if (is_new && (!command.allow_empty || series() == this) && covered.places == 0)
+    return Status::kUnknownChannel;
   revise(editions_.back());
   show([&] { set_aside(added); });
   return covered;

@@ -49,8 +49,15 @@ Result Sale::run(const api::ReadHold& command) {
   const Status status = status_of(number);
   if (status != Status::kOk && status != Status::kAlreadyPurchased) return status;
   const Hold& hold = holds_[number - 1];
-  if (status == Status::kOk) return hold.info;
-  return receipt_of(hold.order);
+  if (status != Status::kOk) return receipt_of(hold.order);
+  if (!packages_.contains(number)) return hold.info;
+  api::Held held{
+      command.hold, {}, hold.info.total, hold.info.deadline - at_.now, hold.info.revision};
+  for_each_part(number, [&](const Sale& date, uint32_t own) {
+    const api::HoldInfo& part = date.holds_[own - 1].info;
+    held.parts.push_back({date.id_, part.total, 0, part.places, part.revision});
+  });
+  return held;
 }
 
 Result Sale::run(const api::ReadOrder& command) {
@@ -68,7 +75,7 @@ Result Sale::run(const api::FindOrder& command) {
 Result Sale::run(const api::ReadBuyer& command) {
   const auto found = buyers_.find(command.buyer);
   const Buyer buyer = found == buyers_.end() ? Buyer{} : found->second;
-  api::BuyerInfo info{.places = buyer.places};
+  api::BuyerInfo info{.places = series() == this ? places_in_series(command.buyer) : buyer.places};
   for (uint32_t number = buyer.newest_hold;
        number != 0 && info.holds.size() < api::kMaxItemsPerPage;
        number = holds_[number - 1].buyers_previous) {
@@ -109,7 +116,7 @@ Result Sale::run(const api::ExportOrders& command) {
     if (!command.with_payloads) page.orders.back().payload.clear();
     orders_[i].read_back |= command.with_payloads;
     const api::Order& listed = page.orders.back();
-    seen.add(listed.id, listed, listed.payload_erased, !listed.payload.empty());
+    seen.add(listed, !listed.payload.empty());
   }
   page.seen = seen.value();
   return page;

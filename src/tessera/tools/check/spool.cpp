@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <unistd.h>
+#include <zstd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -25,12 +26,14 @@ void Spool::add(uint64_t key, Chunk chunk) {
   const size_t size = chunk.bytes.size();
   if (size == 0) return;
   std::unique_lock lock(mutex_);
-  shelves_[key].bytes += size;
+  Shelf& shelf = shelves_[key];
+  shelf.bytes += size;
   if (memory_bytes_ + size <= options_.memory_bytes) {
     memory_bytes_ += size;
-    shelves_[key].in_memory.push_back(std::move(chunk));
+    shelf.chunks.push_back(std::move(chunk));
     return;
   }
+  ++shelf.waiting;
   changed_.wait(lock, [this] { return waiting_bytes_ < kMaxWaitingBytes; });
   waiting_bytes_ += size;
   waiting_.emplace_back(key, std::move(chunk));
@@ -39,25 +42,25 @@ void Spool::add(uint64_t key, Chunk chunk) {
 
 std::vector<Chunk> Spool::take(uint64_t key) {
   std::unique_lock lock(mutex_);
-  const auto is_mine = [key](const auto& waiting) { return waiting.first == key; };
-  changed_.wait(lock, [&] { return std::ranges::none_of(waiting_, is_mine); });
+  changed_.wait(lock, [&] { return shelves_[key].waiting == 0; });
   if (error_ != 0) throw std::system_error(error_, std::generic_category(), "saving the record");
-  auto node = shelves_.extract(key);
-  if (node.empty()) return {};
-  std::vector<Chunk> chunks = std::move(node.mapped().in_memory);
+  std::vector<Chunk> chunks = std::move(shelves_.extract(key).mapped().chunks);
   for (const Chunk& chunk : chunks) memory_bytes_ -= chunk.bytes.size();
-  lock.unlock();
-
-  for (const Extent& extent : node.mapped().on_disk) {
-    Bytes bytes(extent.size);
-    const ssize_t got =
-        ::pread(file_, bytes.data(), bytes.size(), static_cast<off_t>(extent.offset));
-    if (got != static_cast<ssize_t>(bytes.size())) {
-      throw std::system_error(got < 0 ? errno : EIO, std::generic_category(), "reading the record");
-    }
-    chunks.push_back({extent.origin, std::move(bytes)});
-  }
   return chunks;
+}
+
+Bytes Spool::read(Chunk chunk) const {
+  if (!chunk.bytes.empty()) return std::move(chunk.bytes);
+  const auto offset = static_cast<off_t>(chunk.on_disk.offset);
+  Bytes stored(chunk.on_disk.stored_bytes);
+  Bytes plain(chunk.on_disk.plain_bytes);
+  const ssize_t got = ::pread(file_, stored.data(), stored.size(), offset);
+  if (got < 0 || ZSTD_decompress(plain.data(), plain.size(), stored.data(), got) != plain.size()) {
+    throw std::system_error(got < 0 ? errno : EIO, std::generic_category(), "reading the record");
+  }
+  // If the file system cannot, the room stays taken until the end.
+  ::fallocate(file_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, got);
+  return plain;
 }
 
 std::map<uint64_t, uint64_t> Spool::sizes() {
@@ -68,6 +71,10 @@ std::map<uint64_t, uint64_t> Spool::sizes() {
 }
 
 void Spool::spill() {
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> zstd(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(zstd.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(zstd.get(), ZSTD_c_checksumFlag, 1);
+  Bytes stored;
   uint64_t end = 0;
   std::unique_lock lock(mutex_);
   while (true) {
@@ -76,11 +83,21 @@ void Spool::spill() {
     // Adding to a deque leaves references to its items valid.
     const auto& [key, chunk] = waiting_.front();
     lock.unlock();
-    const int error = write_at(end, chunk.bytes);
+    const ByteView plain = chunk.bytes;
+    stored.resize(ZSTD_compressBound(plain.size()));
+    const size_t size =
+        ZSTD_compress2(zstd.get(), stored.data(), stored.size(), plain.data(), plain.size());
+    const int error =
+        ZSTD_isError(size) != 0 ? ENOMEM : write_at(end, ByteView(stored).first(size));
     lock.lock();
     if (error != 0) error_ = error;
-    shelves_[key].on_disk.push_back({chunk.origin, end, chunk.bytes.size()});
-    end += chunk.bytes.size();
+    Shelf& shelf = shelves_[key];
+    shelf.chunks.push_back(
+        {.origin = chunk.origin,
+         .first = chunk.first,
+         .on_disk = {end, static_cast<uint32_t>(size), static_cast<uint32_t>(plain.size())}});
+    --shelf.waiting;
+    end += size;
     waiting_bytes_ -= chunk.bytes.size();
     waiting_.pop_front();
     changed_.notify_all();

@@ -135,6 +135,56 @@ api::SeatRuns Venue::lowest_free(const api::HoldBest& wish, ChannelNumber channe
   return seats;
 }
 
+SeatNumber Venue::next_row_for(const api::HoldBest& wish, ChannelNumber channel,
+                               SeatNumber from) const {
+  SeatNumber next = UINT32_MAX;
+  for_each_offer(wish, channel, [&](const Offer& offer) {
+    for (uint32_t length = wish.count; length <= offer.longest; ++length) {
+      const auto start = offer.stretches.at(length).lower_bound(from);
+      if (start != offer.stretches.at(length).end()) next = std::min(next, *start);
+    }
+  });
+  return next == UINT32_MAX ? next : rows_[seats_[next].row].first;
+}
+
+api::Result Venue::best_of_all(const std::vector<Outlet>& outlets, const api::HoldBest& wish,
+                               SeatNumber end) {
+  const Venue& any = *outlets.front().venue;
+  const auto is_wanted = [&](SeatNumber seat) {
+    return any.suits(any.rows_[any.seats_[seat].row], wish);
+  };
+  const auto is_free = [&](SeatNumber seat) {
+    return is_wanted(seat) && std::ranges::all_of(outlets, [seat](Outlet at) {
+             return at.venue->seats_[seat].free_in(at.channel);
+           });
+  };
+  std::optional<SeatNumber> stranding;
+  for (SeatNumber seat = 0; seat < end;) {
+    for (const auto [venue, channel] : outlets) seat = venue->next_row_for(wish, channel, seat);
+    if (seat >= end) break;
+    const SeatNumber row_end = any.rows_[any.seats_[seat].row].end;
+    for (; seat < row_end; seat = std::min(seat + 1, row_end)) {
+      const SeatNumber start = seat;
+      while (seat < row_end && is_free(seat)) ++seat;
+      if (seat - start < wish.count) continue;
+      if (seat - start != wish.count + 1U) return api::Held{.places = {{{start, wish.count}}}};
+      stranding = stranding.value_or(start);
+    }
+  }
+  if (stranding) return api::Held{.places = {{{*stranding, wish.count}}}};
+  bool has_seats = false;
+  api::SeatRuns lowest;
+  for (SeatNumber seat = 0, found = 0; seat < end; ++seat) {
+    has_seats |= is_wanted(seat);
+    if (!is_free(seat)) continue;
+    api::append_run(lowest, {seat, 1});
+    if (++found == wish.count)
+      return wish.allow_split ? api::Result(api::Held{.places = {lowest}})
+                              : api::Status::kNoAdjacent;
+  }
+  return has_seats ? api::Status::kSoldOut : api::Status::kNoSeats;
+}
+
 void Venue::change(const api::SeatRuns& runs, const std::function<void(Seat&)>& edit) {
   for (const api::SeatRun run : runs) {
     for (SeatNumber seat = run.first; seat < run.first + run.count;) {

@@ -64,6 +64,15 @@ class Venue {
                                                              ChannelNumber channel) const;
   [[nodiscard]] api::SeatRuns lowest_free(const api::HoldBest& wish, ChannelNumber channel) const;
 
+  struct Outlet {
+    const Venue* venue = nullptr;
+    ChannelNumber channel = 0;
+  };
+  // Among the seats before `end`, which all the venues have alike, that are free at every outlet.
+  // It gives a refusal, or a Held with only its places.
+  static api::Result best_of_all(const std::vector<Outlet>& outlets, const api::HoldBest& wish,
+                                 api::SeatNumber end);
+
   void change(const api::SeatRuns& runs, const std::function<void(Seat&)>& edit);
   void change(uint16_t pool, const std::function<void(Pool&)>& edit);
   // The places must have the claim `from`. Standing ones leave or join the channel.
@@ -98,6 +107,9 @@ class Venue {
     std::array<absl::btree_set<api::SeatNumber>, kLong + 1> stretches;
   };
 
+  // Where the first row from there on begins that has room for the party, or UINT32_MAX.
+  [[nodiscard]] api::SeatNumber next_row_for(const api::HoldBest& wish, ChannelNumber channel,
+                                             api::SeatNumber from) const;
   void list_stretches(const Row& row, bool listed);
   [[nodiscard]] bool suits(const Row& row, const api::HoldBest& wish) const;
   // Calls visit(offer) for each that suits the wish.

@@ -1,10 +1,13 @@
 #include "tessera/tools/cluster/founding.h"
 
+#include <algorithm>
+
 #include "tessera/host/config/cluster_id.h"
 #include "tessera/host/config/error.h"
 #include "tessera/host/config/keys.h"
 #include "tessera/host/config/layout.h"
 #include "tessera/host/config/tokens.h"
+#include "tessera/host/config/zones.h"
 #include "tessera/host/storage/data_directory.h"
 #include "tessera/host/storage/real_disk.h"
 
@@ -30,6 +33,7 @@ config::Cluster found_cluster(const fs::path& cluster_file, std::vector<config::
                               storage::Stage stage) {
   config::Cluster cluster{config::new_cluster_id(keys), std::move(groups), settings};
   config::validate(cluster);
+  std::ranges::for_each(cluster.groups, config::require_spread);
   const fs::path key_folder = config::default_key_folder(cluster_file);
   for (const fs::path& path : {cluster_file, key_folder}) {
     if (fs::exists(path)) throw config::Error(path.string() + " exists, and is never overwritten");
@@ -48,6 +52,7 @@ config::Cluster found_group(const fs::path& cluster_file, config::Group group,
   return config::edit_cluster(cluster_file, [&](config::Cluster& cluster) {
     if (cluster.groups.back().names != group.names) cluster.groups.push_back(std::move(group));
     config::validate(cluster);
+    config::require_spread(cluster.groups.back());
     const uint8_t format = claim(cluster);
     found_replicas(cluster_file, cluster, cluster.groups.size() - 1, storage::Stage::kFounded,
                    format);

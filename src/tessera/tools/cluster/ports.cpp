@@ -19,11 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Below Linux's ephemeral ports, so that no client's socket takes the port of a stopped replica.
-constexpr uint16_t kFirstPort = 10'000;
-constexpr uint16_t kEndPort = 32'000;
 constexpr uint16_t kBlockPorts = kMaxReplicas * config::kPortsPerReplica;
-constexpr size_t kBlocks = (kEndPort - kFirstPort) / kBlockPorts;
 
 template <class Name>
 std::optional<net::Descriptor> try_bind(int family, int type, const Name& name) {
@@ -76,9 +72,10 @@ config::Group PortLeases::lease_group(size_t replicas) {
   if (replicas > kMaxReplicas) {
     throw config::Error(fmt::format("a group has at most {} replicas", kMaxReplicas));
   }
-  const size_t start = config::random_uid().low % kBlocks;
-  for (size_t tried = 0; tried < kBlocks; ++tried) {
-    const uint16_t first = kFirstPort + (start + tried) % kBlocks * kBlockPorts;
+  const size_t blocks = std::max(0, range_.second + 1 - range_.first) / kBlockPorts;
+  const size_t start = config::random_uid().low >> 1;
+  for (size_t tried = 0; tried < blocks; ++tried) {
+    const uint16_t first = range_.first + (start + tried) % blocks * kBlockPorts;
     std::optional<net::Descriptor> lease = try_lease(first);
     if (!lease) continue;
     leases_.push_back(std::move(*lease));
@@ -90,7 +87,9 @@ config::Group PortLeases::lease_group(size_t replicas) {
     }
     return {std::move(names)};
   }
-  throw std::runtime_error(fmt::format("no free ports from {} to {}", kFirstPort, kEndPort));
+  throw std::runtime_error(
+      fmt::format("too few ports are free from {} to {}: each group takes {} in a row",
+                  range_.first, range_.second, kBlockPorts));
 }
 
 std::vector<config::Group> PortLeases::lease_groups(size_t groups, size_t replicas) {

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "tessera/tickets/api/limits.h"
+#include "tessera/tickets/api/series.h"
 #include "tessera/tools/workload/fields.h"
 
 namespace tessera::workload {
@@ -85,6 +86,7 @@ Traffic read_traffic(Fields fields, uint64_t users) {
   traffic.payload_bytes = read_sizes(fields, "payload_bytes", {0, kMaxPayloadBytes});
   traffic.payload_kind =
       static_cast<PayloadKind>(fields.word("payload_kind", kPayloadKindNames).value_or(0));
+  traffic.request_ids = static_cast<IdKind>(fields.word("request_ids", kIdKindNames).value_or(0));
   traffic.bot_users = fields.whole("bot_users", {0, kMaxUsers}).value_or(0);
   traffic.bot_share = fields.number("bot_share", kShare).value_or(0);
   traffic.repeat_share = fields.number("repeat_share", kShare).value_or(0);
@@ -136,6 +138,21 @@ AfterHold read_after_hold(Fields fields) {
     throw BadWorkload("after_hold needs a weight above 0 for purchase, release or abandon");
   }
   return after;
+}
+
+Tour read_tour(Fields fields, const Inventory& inventory) {
+  if (inventory.replace_at_sold || inventory.all_events() > api::kMaxDates)
+    throw BadWorkload(fmt::format("a tour has at most {} events, and no inventory.replace_at_sold",
+                                  api::kMaxDates));
+  const auto share = [&](std::string_view key) { return fields.number(key, kShare).value_or(0); };
+  Tour tour{static_cast<uint32_t>(fields.whole("max_per_buyer", {0, 1e9}).value_or(0)),
+            share("package_share"),
+            read_sizes(fields, "package_dates", {1, api::kMaxPartsPerPackage}),
+            share("same_seats_share"),
+            share("exchange_share"),
+            share("transfer_share")};
+  fields.finish();
+  return tour;
 }
 
 Network read_network(Fields fields) {
@@ -197,6 +214,7 @@ Workload read_workload(const toml::table& root) {
   const Fields mix = fields.table("mix");
   const Fields after_hold = fields.table("after_hold");
   const Fields network = fields.table("network");
+  const Fields tour = fields.table("tour");
   std::vector<Fields> faults = fields.tables("fault");
   fields.finish();
 
@@ -205,6 +223,7 @@ Workload read_workload(const toml::table& root) {
   workload.mix = read_mix(mix, workload.inventory);
   workload.after_hold = read_after_hold(after_hold);
   workload.network = read_network(network);
+  if (root.contains("tour")) workload.tour = read_tour(tour, workload.inventory);
   for (Fields& fault : faults) workload.faults.push_back(read_fault(fault));
   std::ranges::stable_sort(workload.faults, {}, &Fault::at);
   return workload;

@@ -38,6 +38,8 @@ struct Inventory {
 };
 
 enum class PayloadKind : uint8_t { kRandom, kJson };
+// Those that the client assigns, or free-form idempotency keys.
+enum class IdKind : uint8_t { kCounted, kRandom };
 
 struct Traffic {
   std::vector<Pair> shape;
@@ -46,6 +48,7 @@ struct Traffic {
   std::vector<Pair> party_size;
   std::vector<Pair> payload_bytes;
   PayloadKind payload_kind = PayloadKind::kRandom;
+  IdKind request_ids = IdKind::kCounted;
   uint64_t bot_users = 0;
   double bot_share = 0;
   double repeat_share = 0;
@@ -73,6 +76,16 @@ struct AfterHold {
   double abandon = 0;
   Span think;
   double refund_share = 0;
+};
+
+// The events are the dates of one series.
+struct Tour {
+  uint32_t max_per_buyer = 0;
+  double package_share = 0;  // Of best-available holds.
+  std::vector<Pair> package_dates;
+  double same_seats_share = 0;  // Of packages.
+  double exchange_share = 0;    // Of purchases of seats on one date, as is the next.
+  double transfer_share = 0;
 };
 
 struct Network {
@@ -111,10 +124,15 @@ struct Workload {
   Network network;
   std::vector<Fault> faults;  // In order of time.
   double moves_per_s = 0;     // Of random events, beside the balancer's.
+  std::optional<Tour> tour;
+
+  // A tour's series follows the events.
+  [[nodiscard]] uint32_t slots() const { return inventory.all_events() + (tour ? 1 : 0); }
 };
 
 // The words that a file uses, in the order of each enum.
 inline const std::vector<std::string_view> kPayloadKindNames = {"random", "json"};
+inline const std::vector<std::string_view> kIdKindNames = {"counted", "random"};
 inline const std::vector<std::string_view> kTargetNames = {"leader", "follower"};
 inline const std::vector<std::string_view> kActionNames = {
     "kill", "pause", "isolate", "wipe", "restart_group", "slow_disk", "lossy"};

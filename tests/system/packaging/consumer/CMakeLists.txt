@@ -10,8 +10,11 @@ else()
   find_package(tessera 0.1 REQUIRED)
 endif()
 
-add_executable(consumer main.cpp)
+add_executable(consumer main.cpp shop.cpp)
 target_link_libraries(consumer PRIVATE tessera::client)
 
-add_library(shared_consumer SHARED main.cpp)
-target_link_libraries(shared_consumer PRIVATE tessera::client)
+# The same from within a shared object.
+add_library(shop SHARED shop.cpp)
+target_link_libraries(shop PRIVATE tessera::client -Wl,-z,defs,-z,text)
+add_executable(shared_consumer main.cpp)
+target_link_libraries(shared_consumer PRIVATE shop)

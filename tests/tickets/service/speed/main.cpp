@@ -12,7 +12,9 @@
 #include <random>
 
 #include "host/config/scratch.h"
+#include "tessera/frontends/cli/heap.h"
 #include "tessera/host/rocks/rocks_backend.h"
+#include "tessera/host/server/side_by_side.h"
 #include "tessera/replication/wire/strand.h"
 #include "tessera/tickets/service/ticket_service.h"
 #include "tickets/service/requests.h"
@@ -27,12 +29,17 @@ constexpr size_t kBodyRequests = 16;
 constexpr size_t kRepeatOneIn = 100;
 constexpr size_t kRepeatWindow = 100'000;
 constexpr uint64_t kReportRequests = 10'000'000;
+// Log time runs as it would at this rate, with a checkpoint each second. A replica makes one after
+// as many requests of 1 KB.
+constexpr uint64_t kRate = 500'000;
 
 double cpu_s(clockid_t clock) {
   timespec now{};
   clock_gettime(clock, &now);
   return static_cast<double>(now.tv_sec) + 1e-9 * static_cast<double>(now.tv_nsec);
 }
+
+double others_s() { return cpu_s(CLOCK_PROCESS_CPUTIME_ID) - cpu_s(CLOCK_THREAD_CPUTIME_ID); }
 
 // The processor time of this thread that some work takes.
 struct Meter {
@@ -146,11 +153,12 @@ void print_footprint(const std::filesystem::path& directory) {
              disk_bytes / kMiB, usage.ru_oublock / 2048);
 }
 
-void print_memory(uint64_t requests) {
+void print_progress(uint64_t requests, double spent_s) {
   uint64_t all_pages = 0;
   uint64_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> all_pages >> resident_pages;
-  fmt::print("after {} million, {} MiB resident\n", requests / 1'000'000,
+  fmt::print("after {} million: {:.3f} us a request on all threads, {} MiB resident\n",
+             requests / 1'000'000, 1e6 * spent_s / kReportRequests,
              resident_pages * sysconf(_SC_PAGESIZE) / kMiB);
   std::fflush(stdout);
 }
@@ -170,13 +178,11 @@ void write_entry(TicketService& service, const std::vector<Call>& calls, Stamp s
 }
 
 void run(uint64_t requests, uint64_t clients, uint64_t events) {
-  // Log time runs as it would at this rate, with a checkpoint each second.
-  const uint64_t rate = clients != 0 ? 700'000 : 100'000;
   const Scratch temp;
   std::unique_ptr<TicketService> service;
   const auto start = [&] {
     service = std::make_unique<TicketService>(state::open_rocks_backend(temp / "state"), 0,
-                                              bytes_of("secret"));
+                                              bytes_of("secret"), server::side_by_side);
   };
   start();
   Traffic traffic(clients, events);
@@ -190,8 +196,9 @@ void run(uint64_t requests, uint64_t clients, uint64_t events) {
   std::vector<Call> calls;
   std::optional<std::pair<Call, Answer>> first;
   Index index{};
+  double spent_s = 0;
   for (uint64_t done = 0; done < requests; done += kEntryRequests) {
-    const UnixMs now = 1'800'000'000'000 + done * 1000 / rate;
+    const UnixMs now = 1'800'000'000'000 + done * 1000 / kRate;
     calls.clear();
     while (calls.size() < kEntryRequests) calls.push_back(traffic.next(now));
     apply.time([&] {
@@ -204,9 +211,11 @@ void run(uint64_t requests, uint64_t clients, uint64_t events) {
       if (!sinks[i].late) traffic.on_answer(calls[i].head.scope, sinks[i].ready);
     }
     if (done % kReportRequests >= kReportRequests - kEntryRequests) {
-      print_memory(done + kEntryRequests);
+      const double before_s =
+          std::exchange(spent_s, others_s() + apply.total_s + freeze.total_s + late.total_s);
+      print_progress(done + kEntryRequests, spent_s - before_s);
     }
-    if (done % rate < rate - kEntryRequests) continue;
+    if (done % kRate < kRate - kEntryRequests) continue;
     if (pending.valid()) pending.get();
     state::CheckpointJob frozen;
     freeze.time([&] { frozen = service->freeze(encode(index)); });
@@ -218,18 +227,19 @@ void run(uint64_t requests, uint64_t clients, uint64_t events) {
   freeze.print("freeze", requests);
   late.print("late", requests);
   job.print("checkpoint", requests);
-  const double others_s = cpu_s(CLOCK_PROCESS_CPUTIME_ID) - cpu_s(CLOCK_THREAD_CPUTIME_ID);
   fmt::print("flush and compaction {:.3f} us a request; {} holds granted, {} purchases\n",
-             1e6 * (others_s - job.total_s) / requests, traffic.granted, traffic.purchases);
+             1e6 * (others_s() - job.total_s) / requests, traffic.granted, traffic.purchases);
   print_footprint(temp / "state");
 
   service->freeze(encode(index))();
   pending = {};
   sinks.assign(1, {});
   service = nullptr;
-  Meter restart;
-  restart.time(start);
-  restart.print("restart", requests);
+  const double began_s = cpu_s(CLOCK_MONOTONIC);
+  const double used_s = cpu_s(CLOCK_PROCESS_CPUTIME_ID);
+  start();
+  fmt::print("restart {:.1f} s, and {:.1f} s on all threads\n", cpu_s(CLOCK_MONOTONIC) - began_s,
+             cpu_s(CLOCK_PROCESS_CPUTIME_ID) - used_s);
   service->write(first->first.request(), {}, sinks[0]);
   TESSERA_CHECK(encode(sinks[0].get()) == encode(first->second));
 }
@@ -243,6 +253,8 @@ int main(int count, char** arguments) {
     fmt::print(stderr, "usage: service_speed REQUESTS CLIENTS EVENTS\n");
     return 2;
   }
+  // A replica's, whose huge pages matter once the state is large.
+  const std::jthread heap = tessera::cli::warm_heap(1, tessera::cli::Warming::kOnce);
   tessera::service::run(std::atoll(arguments[1]), std::atoll(arguments[2]),
                         std::atoll(arguments[3]));
 }

@@ -1,0 +1,112 @@
+// Turns a method's arguments into the bytes that every try sends.
+import {NotDone} from './errors';
+
+export interface ReadOptions {
+  /** For all tries together, in place of the client's. */
+  timeoutMs?: number;
+}
+
+export interface WriteOptions extends ReadOptions {
+  /** Your own idempotency key, or that of an `Unknown`. It must be unique within the event. */
+  key?: string;
+}
+
+export interface Route {
+  name: string;
+  method: string;
+  /** The pieces between the parameters. */
+  path: string[];
+  query: string[];
+  /** The type of its content, or empty. */
+  body: string;
+  keyed: boolean;
+  batched: boolean;
+}
+
+export interface Request extends WriteOptions {
+  route: Route;
+  target: string;
+  /** The name or ID of its event, or empty. */
+  home: string;
+  body?: string | Uint8Array;
+}
+
+const MAX_KEY_BYTES = 255;
+// Without any of these fields, these operations take everything.
+const PART_FIELDS = ['seats', 'standing', 'areas'];
+const PART_OR_WHOLE = new Set(['refundOrder', 'releaseHold', 'openChannel']);
+
+export function quote(value: unknown): string {
+  if (typeof value === 'number' && !Number.isSafeInteger(value)) {
+    throw new RangeError(`${value} is not a whole number below 2^53; give a string or a bigint`);
+  }
+  if (value === undefined || typeof value === 'object') throw new TypeError(`${value} is no text`);
+  const text = String(value);
+  return /^[\w.~-]*$/.test(text) ? text : encodeURIComponent(text);
+}
+
+export function checkTimeout(ms: unknown): number {
+  if (typeof ms === 'number' && ms > 0 && ms < 2 ** 31) return ms;
+  throw new RangeError('timeoutMs must be a number above 0 and below 2^31');
+}
+
+function checkKey(key: unknown): string {
+  if (typeof key === 'string' && /^[^\0-\x1f\x7f]+$/.test(key) &&
+      Buffer.byteLength(key) <= MAX_KEY_BYTES) return key;
+  throw new RangeError(`key must be text of 1 to ${MAX_KEY_BYTES} bytes, without control characters`);
+}
+
+function encode(route: Route, places: unknown[], fields: Record<string, any>): Request {
+  const request: Request =
+      {route, target: route.path[0], home: '', body: undefined, key: undefined, timeoutMs: undefined};
+  for (let at = 0; at < places.length; at++) {
+    request.target += quote(places[at]);
+    if (at === 0) request.home = String(places[0]);
+    request.target += route.path[at + 1];
+  }
+  const ask = (name: string, value: unknown) => {
+    request.target += `${request.target.includes('?') ? '&' : '?'}${quote(name)}=${quote(value)}`;
+  };
+  if (typeof fields !== 'object' || fields === null || Symbol.iterator in fields) {
+    throw new TypeError('the last argument must be an object with named fields');
+  }
+  const isJson = route.body === 'application/json';
+  const body: Record<string, unknown> = {};
+  // A field that is not known here is sent all the same, for the gateway to refuse.
+  for (const name in fields) {
+    const value = fields[name];
+    if (value === undefined) continue;
+    if (name === 'key') request.key = checkKey(value);
+    else if (name === 'timeoutMs') request.timeoutMs = checkTimeout(value);
+    else if (isJson && !route.query.includes(name)) body[name] = exact(value);
+    else if (name === 'csv') request.body = copyOfFile(value);
+    else if (name === 'prices') for (const tier in value) ask(`price.${tier}`, value[tier]);
+    else ask(name, value);
+  }
+  if (PART_OR_WHOLE.has(route.name) && !PART_FIELDS.some(name => name in body)) {
+    const slip = PART_FIELDS.find(name => name in fields);
+    if (slip) throw new TypeError(`${slip} is undefined; leave it out if you mean all places`);
+  }
+  if (isJson) request.body = JSON.stringify(body);
+  return request;
+}
+
+function exact(value: unknown): unknown {
+  if (typeof value !== 'bigint') return value;
+  return Number.isSafeInteger(Number(value)) ? Number(value) : String(value);
+}
+
+function copyOfFile(file: unknown): string | Uint8Array {
+  if (typeof file === 'string') return file;
+  if (file instanceof Uint8Array) return new Uint8Array(file);
+  throw new TypeError('csv must be text or bytes');
+}
+
+export function makeRequest(route: Route, places: unknown[], fields: object = {}): Request {
+  try {
+    return encode(route, places, fields);
+  } catch (error) {
+    const detail = (error as Error).message;
+    throw new NotDone(route.name, {code: 'invalid', title: 'The request cannot be sent', detail});
+  }
+}

@@ -1,0 +1,38 @@
+# Containers
+
+**Problem.** With one volume at `--data`, the mark went to the container's own layer, and a group of new containers never sold again. With Docker's own `/dev/shm`, `vouch` reported a success that ended with its container.
+
+## The mark
+
+| Option | Verdict |
+|---|---|
+| Refuse the layout, and ask for a second volume | No. It is the usual layout, and a second volume of one pod is snapshotted with the first |
+| **Put the mark within the data directory** | Chosen, as the last resort. The ban on that was older than [the proof](proof-in-memory.md), which exposes a rollback of the mark too. A copy is still exposed by its birth |
+
+## The proof
+
+A flag for its folder had been rejected, because a proof that was left in another folder could prove an old disk. [Stays](stale-proofs.md) ended that, so there is now `--proofs`.
+
+| For a `vouch` whose memory ends with it | Verdict |
+|---|---|
+| Keep its word on the disk | No. A snapshot would bring it back |
+| `serve --vouch` | No. A container keeps its command, so every later start would vouch |
+| Fail if the tmpfs is younger than the process | No. A script that mounts and then vouches would fail at random |
+| Fail if the replica last ran with another memory | No. So it did, after every move |
+| **Fail if the folder is a whole file system that no other process has mounted** | Chosen. It still writes the mark. From inside a container, the host's whole `/dev/shm` looks the same, so `--proofs` is believed |
+
+That misses a container with a second process. The image therefore names `/proofs`, which is no tmpfs unless one is mounted there.
+
+## Founders in Kubernetes
+
+A pod cannot tell a new volume from a lost one. If the founders' identities stayed in a ConfigMap, five lost volumes would found the group again, empty. So `found` deletes them once the group is ready.
+
+## Memory
+
+Warming ahead gave each thread a whole touched segment: 369 MiB under a limit of 512. Below 3 GiB it now warms once, a quarter of the limit. Three replicas that answered 20,000 requests a second for 30 s then peaked at 352 MiB under that limit, where an outside tester (a model) had seen 557, and at 802 MiB under 2,048.
+The caches of results and payloads do not yet follow the limit.
+
+## What was tested
+
+No Docker engine ran on our machine, and `crun` refused its control groups. So `scenarios.containers` runs the manifests' commands, volumes and probes in namespaces, and `found` against a fake `kubectl`.
+The image was never built. Scheduling, the disruption budget, user 700 and the `chown` of the proofs' folder are untested, and the limits come from a mock of `/sys/fs/cgroup`.

@@ -1,0 +1,76 @@
+# Random keys in bundles
+
+All figures are from one 32-core EPYC VM that other work kept at a load of 40 to 140, one run each. The same program moved by a third with that load,
+so keys and counters were run side by side. Times are processor time on all of a replica's threads, from `service_speed`, with the state in memory.
+
+## The problem
+
+Most HTTP callers send random keys. Each was a row in RocksDB, behind Bloom filters that stopped growing at 100 million. With 20 million requests to 20 events,
+a key cost 4.1 µs and a counter 0.7. A move shipped the rows one by one, and a busy event with 8 million of them never arrived.
+
+## The floor
+
+- A key's 16 bytes must be written once. At what a counter's bytes cost in a checkpoint, that is 0.05 µs.
+- A new key must be proved new. That takes at least one random access to memory. In batches of 32, over 2 GiB of huge pages, one took 31 ns, and 40 ns for four lines.
+- So the floor is about 0.1 µs more than a counter.
+- A read of the store takes 10 to 35 µs, and the apply thread waits for the disk too. So only about one new key in 1,000 may need one. No filter does that in under 10 bits a key.
+  **Memory with a bound and a constant cost exclude each other**: 500 million keys need 0.6 GB at the least.
+
+## The designs
+
+Only the first and the last were built. The other figures are arithmetic, for 500 million keys.
+
+| Design | Memory for a key | Reads for a hit | Why not |
+|---|---|---|---|
+| Rows, with larger filters | 2.3 bytes | 1 | The rows themselves cost 2.6 µs in checkpoints and compactions |
+| Pages in order of arrival, one filter, and sorted runs of hashes that are merged on disk | 2.1 | 10 to 20 | Each old retry would hold up apply for milliseconds. Merges span checkpoints, so moves and snapshots would have to carry half-made ones |
+| Pages in order of arrival, and an index from hash to page | 5.5 | 1 | A page's number takes 22 bits |
+| **A bundle for each checkpoint, whose pages the hash chooses, and an index from hash to bundle** | 3.9, measured | 1 | Chosen. A bundle's number takes 10 bits, and nothing is ever rewritten |
+
+## What each step gained
+
+With one event, where a counter is cheapest, at 0.35 to 0.5 µs. The load's noise is as large as the last three gains.
+
+| | µs a request, near 100 million keys | Resident bytes a key |
+|---|---|---|
+| Bundles, with prefetches in the loops that look ahead for each request | 1.1 to 1.2 | 5.3 |
+| The prefetches in very short loops of their own, and each shard's array grown in the allocator's steps | 0.9 to 1.0 | 6.6 |
+| Shards in blocks of 1 KiB | 0.9 | 4.5 |
+| The benchmark on a replica's heap, with huge pages | 0.8 | 4.3 |
+| Twice the room on the shelves, so that as many retries come from memory as with counters | 0.7 | 4.3 |
+
+| `service_speed 500000000 0 1`, by hundred million | 1st | 2nd | 3rd | 4th | 5th | All |
+|---|---|---|---|---|---|---|
+| µs a request | 0.71 | 0.84 | 0.80 | 0.80 | 0.94 | 0.82 |
+| Resident at its end (MiB) | 1,123 | 1,541 | 1,933 | 2,323 | 2,665 | |
+
+Counters, on the next core, took 0.44 µs over 500 million (0.37 to 0.49 by hundred million) and 499 MiB. So a key cost **0.38 µs more**, against an aim of 0.5, but about 0.52 more in the last fifth.
+The disk had 38 bytes for each key and 15 for each counter. A start took 26 s of processor time with the keys, and 0.2 s with the counters.
+With three cores, a start with 90 million keys took 2.8 s. With 20 events and 60 million requests, a key cost 0.94 µs and a counter 0.62.
+
+On five real replicas, at 100,000 a second with payloads of 16 bytes for 100 s, the median second's p99 was 9.2, 10.5, 11.5, 9.2 and 9.7 ms in each 20 s. No run of an hour was made.
+
+## Moves
+
+An event took 160,000 keyed holds a second, and was moved after 63 s, with 10 million keys.
+
+| | Time | Shed |
+|---|---|---|
+| The target indexes the lists of hashes. Two groups of three on 3 full cores, twice | 29 and 30 s | 52,000 and 24,000 |
+| It indexes the keys in the pages. Two groups of one on those cores | 7.1 s | 0 |
+| The same, with two groups of five on 22 shared cores, and payloads of 1 KB | **8.3 s** | 0 |
+
+The rows are not like for like. But the lists arrive at 13 million keys a second, which is twice what an apply thread can enter, and indexing topped that run's profile. Pages bring under 2 million a second.
+
+## Wrong guesses
+
+- **That a prefetch costs nothing.** One that misses the TLB waits for the walk of the page tables. With a hash or a parse between them, three walks a key did not overlap, and took 0.4 µs.
+- **That arrays of the exact size waste no memory.** All shards grow in step, and left holes in each of the allocator's size classes.
+- **That a target has nothing of an arriving event.** The heir stores refusals for an event that it has not heard of. Their bundles would have had the copy's numbers, so it now drops them first. This was found by reading.
+
+## Not done
+
+- Memory grows until an event is archived: 2.2 GB in an hour at 160,000 keys a second.
+- Results that are made during the copy still wait in memory, 4 million at most, and a copy that has passed that goes on to the end of its round before it fails.
+  Later rounds could ship the newer bundles instead.
+- A retry that is older than the shelves holds up apply for one read, since 40 bits cannot prove that it is a retry.

@@ -1,0 +1,71 @@
+# Clients for TypeScript and Python
+
+Over plain HTTP, a core made 10,800 calls a second from Node and 3,400 from Python, with small holds. The goals were 50,000 and 15,000, with 1 KB.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Transport | Batches over HTTP/1.1 | A binding to the C++ library puts the sale key and UDP on every web host. Python has no HTTP/2 of its own |
+| A lone call | A batch of one | A gateway of 0.2.0 would hash a counted key, and so run a retry again. It has no batch call, so it refuses instead. Only uploads and bodies over 128 KiB still go as plain writes |
+| When to send | With n batches under way, n² × 0.5 ms after the last | A fixed delay slows lone calls. Under a cap on batches, a few slow calls would hold up all others. With no rule, an outage takes a connection for each turn of the loop |
+| Queues | One for each group | With one for all, a dead group would widen every other's gap |
+| Gateways by group | Lists that the caller gives | A hash of the group would send all quiet clients of a hot group to one gateway |
+| Python's two styles | One engine on asyncio, which `Client` runs on a thread | Two engines would have the retry rules twice |
+| Types and methods | Generated from openapi.yaml, and committed | Generating while packing would need YAML on the user's machine |
+
+Python's standard library has no HTTP client for asyncio, so the package reads answers itself, in under 100 lines, and has no dependencies.
+
+## Outcomes
+
+A gateway cannot know about earlier tries, so it called every shed write with a key unknown. The clients give every write a key, so no shed call could have been "not done".
+They now mark a try as `first` when no earlier one can have taken effect. After a try of unknown fate, only a refusal with a `position` settles the call.
+Archiving has no key, so no refusal settles that.
+
+At first a batch was written out before its connection existed. A call that timed out during a handshake was then unknown, though it had not left the process.
+Now the batch is written once the connection stands, from the calls that are still open.
+
+## Keys
+
+They are strands, under [the same rule](copies-of-a-process.md) as the library's IDs. `crypto.randomBytes` would break that rule, since OpenSSL's generator is copied with the process, so Node reads `/dev/urandom`.
+Python draws for each call. Node draws once at the end of each tick, for the calls made in it. A copy from within that tick runs those calls under its own keys, like any work that it had not yet submitted.
+No test restores a real image of a process. The tests fork Python, and see that calls in a row have different draws.
+Once, Django ran under `gunicorn --preload` with three workers, whose client had been used before the fork. Its plain and async views made 4,000 holds for 4,000 requests.
+
+Unlike the library, the clients do not learn a group's log format. Before the switch, each draw therefore counts as a client of its own there. That costs memory, which was not measured, and a retry after the switch still finds its result.
+
+## Speed
+
+`scripts/bench-clients --kill`, with the client on one core of an idle 32-core AMD EPYC, logs in memory, and no TLS. Every call is a write with 1,000 bytes of payload. The time includes checking each answer.
+Each run lasts 5 to 8 s, and a gateway is killed halfway. No call failed, and the feeds showed each exactly once.
+
+| Client | Calls open | Groups and replicas | Calls a second, in three runs | µs a call |
+|---|---|---|---|---|
+| Node 20, before the last step below | 1,000 | 1 of 5 | 52,800, 49,500, 45,200 | 17 to 21 |
+| The same | 1,000 | 5 of 3 | 46,900, 51,800, 51,500 | 19 to 21 |
+| Python 3.11, asyncio | 256 | 1 of 5 | 25,700, 32,300, 23,800 | 27 to 35 |
+| The same | 1,000 | 5 of 3 | 32,900, 36,000, 29,200 | 28 to 34 |
+| Python 3.11, threads | 256 | 1 of 5 | 18,500, 18,400, 17,400 | 54 to 57 |
+
+The steps were measured on a busy machine, in µs a call. Runs in turn varied by a third there, so the last three rows ran side by side on one core.
+
+| Step | Before | After |
+|---|---|---|
+| 256 threads: each wakes the next, only a batch's first takes a lock, and draws keep the GIL | 116, 115, 126 | 75, 76, 62 |
+| Node: open calls in an array, and lines written straight into a buffer | 34, 33, 33 | 31, 29, 31 |
+| Node: the load checks sold seats in an array | 25.5, 29.5, 25.1 | 24.5, 31.2, 23.8 |
+| Node, dropped: bodies kept off the heap | 20.9, 25.1, 21.2 | 21.5, 25.4, 21.0 |
+| Node: one draw for a tick, and no escaping of plain names and keys | 24.5, 31.2, 23.8 | 20.9, 25.1, 21.2 |
+
+Threads that all woke at once fought for the GIL, at six context switches a call. Now it is about two and a half. The noise hid what each part of that row gains alone.
+The collector had 18% of Node's profile, so the guess was that bodies which outlive a collection were the cost. They were not.
+
+## The library in a shared object
+
+Only the client's modules are position-independent, with `-fno-semantic-interposition` so that they inline as before. For 20,000 holds from an `EmbeddedClient`,
+callgrind counted 354.3 to 354.7 million instructions with those flags and 354.5 to 354.7 without. A call took 2.8 to 3.5 µs against 2.8 to 3.8, in three runs each.
+
+## A wrong check
+
+The first fault test compared each event's cursor with the number of calls, and found one change too many. A move adds the change `returned`.
+The test now counts the feed's changes by kind, and allows only that kind beyond the calls.

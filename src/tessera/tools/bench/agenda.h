@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <queue>
+#include <vector>
+
+#include "tessera/base/time.h"
+
+namespace tessera::bench {
+
+// Hands out items in the order of their `due` times. One heap of them all would miss the cache at
+// most levels, so they wait in a list for each millisecond until that has begun.
+template <class T>
+class Agenda {
+ public:
+  void add(const T& item) {
+    item.due < sorted_until_ ? soon_.push(item) : list_for(item.due).push_back(item);
+  }
+
+  // The earliest, if it is due by `now`.
+  std::optional<T> take(Duration now) {
+    for (; sorted_until_ <= now; sorted_until_ += 1ms) {
+      std::erase_if(list_for(sorted_until_), [this](const T& item) {
+        const bool in_this_lap = item.due < sorted_until_ + 1ms;
+        if (in_this_lap) soon_.push(item);
+        return in_this_lap;
+      });
+    }
+    if (soon_.empty() || soon_.top().due > now) return std::nullopt;
+    const T item = soon_.top();
+    soon_.pop();
+    return item;
+  }
+
+ private:
+  static constexpr size_t kLists = 2048;
+
+  struct Later {
+    bool operator()(const T& one, const T& other) const { return one.due > other.due; }
+  };
+
+  std::vector<T>& list_for(Duration due) { return lists_[due / 1ms % kLists]; }
+
+  std::vector<std::vector<T>> lists_{kLists};
+  std::priority_queue<T, std::vector<T>, Later> soon_;
+  Duration sorted_until_{};
+};
+
+}  // namespace tessera::bench
