@@ -122,13 +122,16 @@ class Document::Builder {
 };
 
 Document::Document(std::string_view text) {
-  if (text.empty()) text = "{}";
+  text = text.empty() ? "{}" : without_byte_order_mark(text);
   boost::json::basic_parser<Builder> parser({}, *this, text);
   error_code error;
   if (parser.write_some(false, text.data(), text.size(), error) < text.size() && !error) {
     error = boost::json::error::extra_data;
   }
-  if (error) throw Error("the body is not JSON: " + error.message());
+  if (!error) return;
+  if (utf8_prefix_size(text) < text.size() || text.find('\0') != std::string_view::npos)
+    throw Error("the body is not JSON: it must be in UTF-8, and not compressed");
+  throw Error("the body is not JSON: " + error.message());
 }
 
 Node& Document::add(std::string_view name, Node::Kind kind) {

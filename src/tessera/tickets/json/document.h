@@ -36,6 +36,12 @@ struct Node {
 // JavaScript, and many JSON libraries, round larger numbers, so two of them can arrive as one.
 constexpr uint64_t kMaxExactNumber = (uint64_t{1} << 53) - 1;
 
+// Some writers on Windows begin UTF-8 with one.
+constexpr std::string_view without_byte_order_mark(std::string_view text) {
+  constexpr std::string_view kMark = "\xef\xbb\xbf";
+  return text.substr(text.starts_with(kMark) ? kMark.size() : 0);
+}
+
 // What it is made from must outlast it.
 class Document {
  public:
