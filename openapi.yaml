@@ -16,8 +16,8 @@ info:
 
     Money is in minor units. IDs are strings. Unknown fields and nulls in requests are errors.
     So is a JSON number of 2^53 or more, which may have been rounded. A `maxLength` counts the
-    bytes of UTF-8. A POST other than
-    pause, resume and erase-payload needs `Content-Length`, even if that is 0, or a chunked body.
+    bytes of UTF-8. A POST whose body can have more than a payload needs `Content-Length`, even if
+    that is 0, or a chunked body.
 servers:
   - url: http://127.0.0.1:8080
 security:
@@ -91,7 +91,10 @@ paths:
               required: [buyer, parts]
               additionalProperties: false
               properties:
-                buyer: {$ref: "#/components/schemas/Decimal"}
+                buyer:
+                  anyOf:
+                    - $ref: "#/components/schemas/Decimal"
+                    - {type: integer, minimum: 0, maximum: 9007199254740991}
                 parts:
                   type: array
                   minItems: 1
@@ -211,7 +214,8 @@ paths:
         earlier refunds included.
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
-        description: Without `seats` and `standing`, all that it has not passed on
+        description: Without `seats` and `standing`, as in `{}`, all that it has not passed on
+        required: true
         content:
           application/json:
             schema:
@@ -945,7 +949,20 @@ paths:
       description: >
         The answer sums up what this call refunded. A series is cancelled date by date.
       parameters: [$ref: "#/components/parameters/Key"]
-      requestBody: {$ref: "#/components/requestBodies/PayloadOnly"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [event]
+              additionalProperties: false
+              properties:
+                event:
+                  $ref: "#/components/schemas/EventId"
+                  description: The ID of the event that the path names, so that no slip cancels one
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
       responses:
         "200":
           description: What this request freed
@@ -1203,7 +1220,7 @@ components:
       in: path
       required: true
       description: >
-        The event's name or ID. If an archived event had the name before, archiving needs the ID, and so
+        The event's name or ID. If an archived event had the name before, archiving and cancelling need the ID, and so
         does any request with a key, a cursor or an order's number.
       schema: {type: string}
     Channel: {name: channel, in: path, required: true, schema: {type: string, maxLength: 64}}

@@ -132,7 +132,7 @@ class Operations(ClusterTest):
         self.assertEqual(self.sale.post(f"{event}/holds", wanted)["code"], "paused")
         operator.post(f"{event}/resume")
         self.assertEqual(self.sale.post(f"{event}/holds", wanted, "k").status, 201)
-        self.assertEqual(operator.post(f"{event}/cancel", {})["places"], 0)
+        self.assertEqual(operator.post(f"{event}/cancel", {"event": created["event"]})["places"], 0)
         for _ in range(2):
             self.assertEqual(operator.post(f"{event}/archive", {"force": True}).status, 200)
         self.assertEqual(operator.get(event).problem, (410, "event_archived", "not_done"))

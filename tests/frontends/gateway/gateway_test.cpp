@@ -5,7 +5,9 @@
 #include "tessera/frontends/gateway/events.h"
 #include "tessera/frontends/gateway/problems.h"
 #include "tessera/frontends/gateway/target.h"
+#include "tessera/frontends/gateway/waiting_room.h"
 #include "tessera/host/client/outcome.h"
+#include "tessera/tickets/api/damaged_page.h"
 
 namespace tessera::gateway {
 namespace {
@@ -61,6 +63,43 @@ TEST(Rooms, AnAnswerLargerThanItsRoomWaitsOnlyForTheRoomToEmpty) {
   EXPECT_TRUE(put_in(&room, huge));
 }
 
+TEST(WaitingRoom, AGroupFillsItsPartOfWhatTheOthersLeave) {
+  WaitingRoom room(64);
+  std::vector<WaitingRoom::Place> places;
+  const auto fill = [&](GroupId group, WaitingRoom::Reach reach) {
+    const size_t before = places.size();
+    while (auto place = room.admit(group, 1, reach)) places.push_back(std::move(*place));
+    return places.size() - before;
+  };
+  EXPECT_EQ(fill(0, WaitingRoom::kStranger), 16);
+  EXPECT_EQ(fill(0, WaitingRoom::kUsual), 48 - 16);
+  EXPECT_EQ(fill(0, WaitingRoom::kUrgent), 56 - 48);
+  EXPECT_EQ(fill(1, WaitingRoom::kUsual), 6);
+  places.clear();
+  EXPECT_EQ(fill(1, WaitingRoom::kUsual), 48);
+}
+
+TEST(Homes, ADateIsWhereItsSeriesIs) {
+  const api::EventId series = api::series_id(1, 0);
+  const api::EventId date = api::date_id(series, 1);
+  Homes homes;
+  homes.note(series, {.group = 1, .underway = true});
+  EXPECT_TRUE(homes.is_underway(date));
+  homes.note(api::date_id(series, 2), {.group = 1});
+  EXPECT_FALSE(homes.is_underway(series));
+  EXPECT_EQ(homes.of(series), 1);
+  EXPECT_EQ(homes.of(date), 1);
+}
+
+TEST(Silences, ADateIsAsSilentAsItsSeries) {
+  const api::EventId series = api::series_id(1, 0);
+  Silences silences;
+  silences.on_asked(api::date_id(series, 1));
+  EXPECT_TRUE(silences.is_silent(api::date_id(series, 2), kNever));
+  silences.on_answered(series);
+  EXPECT_FALSE(silences.is_silent(api::date_id(series, 1), kNever));
+}
+
 TEST(Target, APathMeansTheSameWithAQueryAsWithout) {
   for (const std::string path : {"/", "/a", "/a/", "//a", "/a//b", "/./a", "/v1/evt_1/seat-map"}) {
     EXPECT_EQ(parse_target(path).segments, parse_target(path + "?x=1").segments) << path;
@@ -81,6 +120,15 @@ TEST(Problems, OverloadIs429WithRetryAfter) {
   EXPECT_EQ(response.status, 429);
   EXPECT_EQ(response.headers.back().name, "Retry-After");
   EXPECT_EQ(boost::json::parse(response.body).at("outcome"), "unknown");
+}
+
+TEST(Problems, ADamagedPayloadIsNotToBeRetried) {
+  const channel::Completion shed{.ending = channel::Ending::kShed,
+                                 .result = bytes_of(api::kDamagedPage)};
+  const http::Response response = to_response(problem_of(client::judge(shed, {}, true, true)));
+  EXPECT_EQ(response.status, 500);
+  EXPECT_EQ(response.outcome, "payload_damaged");
+  EXPECT_EQ(std::ranges::count(response.headers, "Retry-After", &http::Header::name), 0);
 }
 
 TEST(Problems, AKeyedWriteThatWasNotSentIsStillUnknown) {

@@ -47,7 +47,9 @@ class Guards(ClusterTest):
     def test_each_operation_needs_the_documented_role(self) -> None:
         token = self.sale.token or ""
         strangers = [Caller(self.sale.url, t) for t in (None, "x", token[:-1] + "x", token + "0")]
-        repeated_without_a_key = "/v1/events", "/v1/imports", "/v1/events/{event}/archive"
+        repeated_without_a_key = (
+            "/v1/events", "/v1/imports", "/v1/series", "/v1/events/{event}/archive", "/v1/batch",
+            "/v1/consumers/{consumer}/acknowledge")
         for (method, path), operation in contract.OPERATIONS.items():
             security = operation.get("security", contract.SPEC["security"])
             may_be_repeat = method == "POST" and path in repeated_without_a_key
@@ -210,13 +212,13 @@ class Guards(ClusterTest):
     def test_viewers_leave_places_for_sales(self) -> None:
         stream = f"{self.event}/changes/stream"
         with self.gateway("--max-connections", 8) as (caller, _), ExitStack() as peers:
-            for _viewer in range(7):
+            for _viewer in range(8):
                 peers.enter_context(caller.stream(stream))
-            self.assertEqual(caller.get(self.event)["code"], "too_many_connections")
+            self.assertEqual(caller.get(stream)["code"], "too_many_connections")
             with closing(caller.connect()) as buyer:
                 for method, path, body, status in [
                     ("POST", f"{self.create()}/holds", '{"buyer":1,"best":{"count":1}}', 201),
-                    ("GET", self.event, None, 200), ("GET", stream, None, 429)
+                    ("GET", self.event, None, 200)
                 ]:
                     buyer.request(method, path, body, caller.headers())
                     with buyer.getresponse() as response:
@@ -233,9 +235,10 @@ class Guards(ClusterTest):
 
     def test_http_1_0_has_no_interim_answers_and_no_request_after_chunks(self) -> None:
         head = self.head.replace(b"HTTP/1.1", b"HTTP/1.0")
-        for rest in (b"Expect: 100-continue\r\nContent-Length: 2\r\n\r\n{}",
-                     b"Connection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"):
-            self.assertEqual(refusal(self.send(head + rest + HEALTH)), (400, "invalid"))
+        chunks = b"Connection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"
+        for rest, code in ((b"Expect: 100-continue\r\nContent-Length: 2\r\n\r\n{}", "invalid"),
+                           (chunks, "malformed_http")):
+            self.assertEqual(refusal(self.send(head + rest + HEALTH)), (400, code))
 
     def test_sighup_renews_tokens_and_the_certificate(self) -> None:
         keys = shutil.copytree(self.folder / "keys", self.folder / "renewed-keys")

@@ -58,7 +58,7 @@ class Tour(ClusterTest):
                          [(each["event"], "10000") for each in held["parts"]])
         rows = list(csv.DictReader(self.cli("event", "export", oslo).splitlines()))
         self.assertEqual([row["package"] for row in rows], [bought["order"]] * 2)
-        refund = self.sale.post(f"{EVENTS}/{tour}/orders/{bought['order']}/refund")
+        refund = self.sale.post(f"{EVENTS}/{tour}/orders/{bought['order']}/refund", {})
         self.assertEqual((refund["places"], refund["amount"]), (4, 20000))
         order = self.sale.get(f"{EVENTS}/{tour}/references/cart-1")
         self.assertEqual((order["payload"], order["refunded"]["total"]), ("Ada", 20000))
@@ -118,7 +118,7 @@ class Tour(ClusterTest):
         self.assertGreater(gift["version"], self.sale.get(order)["version"])
         rows = csv.DictReader(self.cli("event", "export", oslo).splitlines())
         self.assertEqual([row["status"] for row in rows], ["refunded", "passed", "sold", "sold"])
-        self.assertEqual(self.sale.post(f"{order}/refund")["places"], 1)
+        self.assertEqual(self.sale.post(f"{order}/refund", {})["places"], 1)
 
     def archive(self, event: str) -> None:
         self.cli("event", "archive", event, "--force", "--yes")
@@ -173,9 +173,10 @@ class Tour(ClusterTest):
         hold = self.sale.post(f"{EVENTS}/{oslo}/holds", wish)["hold"]
         self.assertEqual(self.sale.post(f"{EVENTS}/{oslo}/cancel", {}).status, 403)
         self.assertIn("date by date", self.operator.post(f"{EVENTS}/{tour}/cancel", {})["detail"])
-        first = self.operator.post(f"{EVENTS}/{oslo}/cancel", {}, "once")
+        cancel = f"{EVENTS}/{oslo}/cancel", {"event": self.sale.get(order)["event"]}, "once"
+        first = self.operator.post(*cancel)
         self.assertEqual((first["places"], first["amount"]), (2, 10000))
-        self.assertEqual(self.operator.post(f"{EVENTS}/{oslo}/cancel", {}, "once").text, first.text)
+        self.assertEqual(self.operator.post(*cancel).text, first.text)
         self.assertEqual([self.sale.get(at)["refunded"]["total"] for at in (order, other)],
                          [10000, 0])
         self.assertEqual(self.sale.post(f"{EVENTS}/{oslo}/holds/{hold}/purchase").status, 410)
@@ -247,7 +248,7 @@ class Tour(ClusterTest):
 
 
 class AcrossTheSwitch(ClusterTest):
-    shape = ["--replicas", "1", "--log-format", "3", "--set", "warm_bytes=0"]
+    shape = ["--replicas", "1", "--log-format", "5", "--set", "warm_bytes=0"]
 
     def test_keys_keep_their_answers_and_an_older_order_can_be_changed(self) -> None:
         event = self.create()

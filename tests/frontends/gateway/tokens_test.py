@@ -39,7 +39,8 @@ class Tokens(ClusterTest):
                 if scope == needed:
                     self.assertNotIn(answer.status, (401, 403))
                     continue
-                self.assertEqual(answer["detail"], f"this token lacks the scope {needed}")
+                self.assertEqual((answer["title"], answer["detail"]), (
+                    "The token's scopes do not allow this", f"this token lacks the scope {needed}"))
                 self.assertEqual(caller.batch([{"method": method, "path": path}])[0]["status"], 403)
         self.await_log(f'only-manage calls POST "{event}/pause"\n')
         other = self.create()

@@ -122,7 +122,7 @@ def test_an_export_names_a_payload_that_is_damaged_on_every_replica():
         after = web("GET", "/v1/events/gala/orders?payloads=true")[1].get("next", "ord_0")
         status, page = web("GET", f"/v1/events/gala/orders?payloads=true&after={after}")
         print(status, page.get("code"))
-        return (status, page.get("code")) == (429, "payload_damaged")
+        return (status, page.get("code")) == (500, "payload_damaged")
     promise(within(PATIENCE_S, the_gateway_names_it), "the gateway blames something else")
 
 

@@ -21,11 +21,16 @@ void prefetch_after(const Errands& errands, size_t current) {
 }  // namespace
 
 GroupId Homes::of(api::EventId event) const {
-  const auto found = moved_.find(event);
+  const auto found = moved_.find(api::tenant_of(event));
   return found == moved_.end() ? api::group_of(event) : found->second;
 }
 
+bool Homes::is_underway(api::EventId event) const {
+  return underway_.contains(api::tenant_of(event));
+}
+
 void Homes::note(api::EventId event, api::Elsewhere place) {
+  event = api::tenant_of(event);
   if (place.underway) {
     if (underway_.size() == kMaxMoved) underway_.clear();
     underway_.insert(event);
@@ -38,14 +43,17 @@ void Homes::note(api::EventId event, api::Elsewhere place) {
 }
 
 bool Silences::is_silent(api::EventId scope, Instant now) const {
-  const auto found = since_.find(scope);
+  const auto found = since_.find(api::tenant_of(scope));
   return found != since_.end() && now > found->second + kPatience;
 }
 
 void Silences::on_asked(api::EventId scope) {
   if (since_.size() >= kMaxScopes) since_.clear();
-  if (const auto [place, is_new] = since_.try_emplace(scope); is_new) place->second = os::now();
+  const auto [place, is_new] = since_.try_emplace(api::tenant_of(scope));
+  if (is_new) place->second = os::now();
 }
+
+void Silences::on_answered(api::EventId scope) { since_.erase(api::tenant_of(scope)); }
 
 Backend::Backend(Station& station, Senders& senders) : station_(station) {
   for (Sender& sender : senders) {

@@ -10,12 +10,12 @@
 
 namespace tessera::gateway {
 
-// Where one thread last found each event, or has heard that it is.
+// Where one thread last found each event, or has heard that it is. A date is where its series is.
 class Homes {
  public:
   [[nodiscard]] GroupId of(api::EventId event) const;
   // Between two groups, so that its calls say nothing of either.
-  [[nodiscard]] bool is_underway(api::EventId event) const { return underway_.contains(event); }
+  [[nodiscard]] bool is_underway(api::EventId event) const;
   void note(api::EventId event, api::Elsewhere place);
 
  private:
@@ -26,12 +26,13 @@ class Homes {
 };
 
 // Which groups and events have left one thread's calls unanswered for longer than a healthy group
-// nearby does. Events count too, since one may be frozen for a silent group.
+// nearby does. Events count too, since one may be frozen for a silent group, and a date counts as
+// its series.
 class Silences {
  public:
   [[nodiscard]] bool is_silent(api::EventId scope, Instant now) const;
   void on_asked(api::EventId scope);
-  void on_answered(api::EventId scope) { since_.erase(scope); }
+  void on_answered(api::EventId scope);
 
  private:
   static constexpr Duration kPatience = 100ms;

@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include "tessera/frontends/gateway/routes.h"
+#include "tessera/host/http/server.h"
 #include "tessera/host/os/clock.h"
 #include "tessera/tickets/json/batch_item.h"
 
@@ -93,6 +94,8 @@ class Item final : public http::Exchange {
   bool accept(std::string_view line) try {
     const json::BatchItem item = json::read_batch_item(line);
     keep_head(item);
+    if (head_.size() > http::kMaxHeadBytes)
+      return finish(handler().describe(http::Fault::kHeadTooLarge)), false;
     const auto verdict = handler().admit(request_);
     if (const auto* refusal = std::get_if<http::Response>(&verdict)) return finish(*refusal), false;
     terms_ = std::get<http::Admission>(verdict);
@@ -142,6 +145,7 @@ class Item final : public http::Exchange {
     request_.target = keep(item.path);
     if (item.key) request_.idempotency_key = keep(as_in_a_header(*item.key));
     request_.first_try = item.first;
+    request_.shares_connection = true;
     request_.authorization = whole.authorization;
     request_.arrived = whole.arrived;
     request_.overdue = whole.overdue;
@@ -190,7 +194,7 @@ void serve_batch(const SharedCall& call) {
   std::string text = std::exchange(request.body, {});
   request.drop_body();
   text.reserve(text.size() + json::kLinePadding);
-  const std::vector<std::string_view> lines = lines_of(text);
+  const std::vector<std::string_view> lines = lines_of(json::without_byte_order_mark(text));
   if (lines.size() > kMaxBatchLines) {
     Problem problem = problem_of(http::Fault::kBodyTooLarge);
     problem.detail = fmt::format("a batch has at most {} lines", kMaxBatchLines);

@@ -3,7 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "tessera/frontends/gateway/routes.h"
-#include "tessera/tickets/api/placement.h"
+#include "tessera/frontends/gateway/waiting.h"
 #include "tessera/tickets/json/commands.h"
 
 namespace tessera::gateway {
@@ -27,22 +27,23 @@ std::optional<Problem> problem_in(absl::FunctionRef<void()> work) {
 }
 
 client::Request build_request(const Call& call) {
-  client::Request request{.event = call.event->id,
-                          .id = call.key,
-                          .abandoned = caller_has_left(call)};
+  client::Request request{
+      .event = call.event->id, .id = call.key, .abandoned = caller_has_left(call)};
   request.id_is_new = call.exchange->request().first_try;
   call.neighbours.begin(/*needs_ids=*/call.key.has_value());
+  const auto build = [&call](json::Fields& fields) {
+    return call.route.build({fields, call.item, call.event->id, call.event->index, call.neighbours,
+                             call.name_is_reused ? call.reference : std::string_view()});
+  };
   json::Fields query = call.query_fields();
   if (call.is_write()) {
     const json::Document parsed(call.exchange->request().body);
     json::Fields body(parsed);
-    request.command =
-        call.route.build({body, call.item, call.event->id, call.event->index, call.neighbours});
+    request.command = build(body);
     request.payload = json::read_payload(body);
     body.finish();
   } else {
-    request.command =
-        call.route.build({query, call.item, call.event->id, call.event->index, call.neighbours});
+    request.command = build(query);
   }
   query.finish();
   return request;
@@ -60,11 +61,16 @@ http::Response render_manifest(const Call& call, Stamp stamp) {
   return response.shared_rest ? response : to_response(problem_of(http::Fault::kNoRoom));
 }
 
+void mend_neighbours(const SharedCall& call, std::function<void()> then) {
+  call->neighbours.mend([call](api::EventId event) { return may_wait_for(event, *call); },
+                        [call, then = std::move(then)](const client::Reply* failure) {
+                          failure != nullptr ? answer_look_up(call, *failure) : then();
+                        });
+}
+
 void fail(const SharedCall& call, Problem problem) {
   if (call->neighbours.may_mend(problem.code == api::name_of(api::Status::kUnknownSeat))) {
-    return call->neighbours.mend([call](const client::Reply* failure) {
-      failure != nullptr ? answer_look_up(call, *failure) : call->route.serve(call);
-    });
+    return mend_neighbours(call, [call] { call->route.serve(call); });
   }
   // An earlier try may have taken effect while a date in the body still had that name.
   problem.unknown |= problem.code == api::name_of(api::Status::kNameReused);
@@ -125,6 +131,7 @@ std::optional<Named> recall_name(Call& call) {
   // A refusal names the event, and nothing would show that the one in the cache is archived by now.
   if (!named || (named->reused && needs_id(call))) return std::nullopt;
   call.recalled = named->event;
+  call.name_is_reused = named->reused;
   return named;
 }
 
@@ -137,6 +144,7 @@ bool has_event(Call& call) {
 
 void with_named(const SharedCall& call, Named named, std::function<void()> then) {
   if (named.reused && needs_id(*call)) return refuse_name(call, named.event);
+  call->name_is_reused = named.reused;
   if (!may_wait_for(named.event, *call)) return;
   call->services.events.find(
       named.event, 0, [call, then = std::move(then)](SharedEvent event, const client::Reply& why) {
@@ -201,10 +209,8 @@ void deliver(const SharedCall& call, client::Reply&& reply) {
     return fetch_labels(call, std::move(reply));
   }
   if (reply.result && !call->neighbours.can_show(*reply.result)) {
-    return call->neighbours.mend(
-        [call, reply = std::move(reply)](const client::Reply* failure) mutable {
-          failure != nullptr ? answer_look_up(call, *failure) : deliver(call, std::move(reply));
-        });
+    return mend_neighbours(
+        call, [call, reply = std::move(reply)]() mutable { deliver(call, std::move(reply)); });
   }
   if (!reply.result || !json::is_large(*reply.result)) return call->respond(render(*call, reply));
   // A write has taken effect, so its answer is not turned away here.
@@ -275,25 +281,6 @@ void attempt(const SharedCall& call, bool heavy, std::function<void()> work,
       lane_for_body(*call, heavy), call,
       [work = std::move(work)] { return work(), std::monostate(); },
       [then = std::move(then)](std::monostate) { then(); });
-}
-
-bool may_wait_for(api::EventId event, Call& call) {
-  const Services& services = call.services;
-  const http::Request& request = call.exchange->request();
-  call.among_silent.reset();
-  const GroupId home = services.homes.of(event);
-  const bool group_is_silent = !services.homes.is_underway(event) &&
-                               services.silences.is_silent(api::group_scope(home), request.arrived);
-  if (!group_is_silent && !services.silences.is_silent(event, request.arrived)) return true;
-  call.among_silent = services.rooms.silent.admit(
-      group_is_silent ? home : SilentRoom::kElsewhere,
-      std::max<size_t>(2 * request.body.size(), services.rooms.connection_share));
-  if (call.among_silent) return true;
-  Problem problem = problem_of(call.operation.after_look_up(
-      {.outcome = client::Outcome::kNotDone, .cause = client::Cause::kShed}));
-  problem.detail = "the group is not answering, and too many calls wait for it";
-  call.exchange->respond(to_response(problem));
-  return false;
 }
 
 void with_event(const SharedCall& call, std::function<void()> then) {

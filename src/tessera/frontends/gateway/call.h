@@ -49,6 +49,7 @@ struct Input {
   api::EventId event = 0;
   const api::SeatIndex& index;
   json::Neighbours& neighbours;
+  std::string_view reused_name;  // The path's, if an archived event has had it too.
 };
 
 // What a write's body does.
@@ -82,17 +83,20 @@ struct Call {
   client::Operation operation;
   std::optional<RequestId> key;  // Set for a write with an Idempotency-Key.
   SharedEvent event;             // Set by with_event.
+  bool name_is_reused = false;
   // The event that its name had when it was last looked up, if it has not been for this call.
   std::optional<api::EventId> recalled;
   bool has_newest = false;  // `event` was read after the call came.
   // The event's, for an answer that comes without `event`: it is new, or archived.
   std::optional<GroupId> group;
   http::Claim query_claim{nullptr};
-  std::optional<SilentRoom::Place> among_silent;
+  WaitingRoom::Place waiting;
   // It only remembers what has been looked up.
   mutable Neighbours neighbours{services.events};
 
   [[nodiscard]] bool is_write() const { return route.method != "GET"; }
+  // From here on, a keyless write counts as one that an earlier try may have carried out.
+  void take_for_retry() { operation = client::Operation(client::Operation::Tries::kKeyed); }
   // Adds the cluster's ID, and the hint for load balancers.
   void add_origin(http::Response& response) const;
   // For what the cluster has said. It adds the origin.
@@ -116,8 +120,6 @@ void with_revision(const SharedCall& call, api::Revision least, std::function<vo
 
 // For client::Request::abandoned. The request's callback must keep the call.
 std::function<bool()> caller_has_left(const Call& call);
-// Answers the call if its event or group is silent, and too many wait for such already.
-bool may_wait_for(api::EventId event, Call& call);
 
 // The reply's result, or what went wrong. The call's event must have the result's revision.
 http::Response render(const Call& call, const client::Reply& reply);

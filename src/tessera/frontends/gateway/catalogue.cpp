@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "tessera/compat/client/origins.h"
+#include "tessera/frontends/gateway/waiting.h"
 #include "tessera/tickets/compare/difference.h"
 #include "tessera/tickets/json/build.h"
 #include "tessera/tickets/json/commands.h"
@@ -160,11 +161,6 @@ Prepared prepare(const Call& call, Draft draft) {
   return BadFile{std::move(draft), std::move(packed)};
 }
 
-// A creation or an archiving is repeated without a key, so any call may be a retry.
-void take_for_retry(Call& call) {
-  call.operation = client::Operation(client::Operation::Tries::kKeyed);
-}
-
 void send_creation(const SharedCall& call, client::PackedEvent event) {
   call->services.operators->create_event(std::move(event), [call](client::Reply&& reply) {
     if (reply.outcome == client::Outcome::kDone) call->group = reply.group;
@@ -172,8 +168,10 @@ void send_creation(const SharedCall& call, client::PackedEvent event) {
   });
 }
 
+// It is repeated without a key, so even the look-up of its series may follow a try that took
+// effect.
 void create(const SharedCall& call, Creation creation) {
-  take_for_retry(*call);
+  call->take_for_retry();
   if (!may_wait_for(api::kCatalogue, *call)) return;
   if (!creation.series) return send_creation(call, std::move(creation.event));
   call->services.events.find_id(*creation.series, false,
@@ -192,7 +190,7 @@ void repeat_or_refuse(const SharedCall& call, const std::shared_ptr<BadFile>& ba
         const auto* entry = found.get<api::EventEntry>();
         if (entry != nullptr && bad->as_before && client::is_repeat_of(*bad->as_before, *entry))
           return create(call, {std::move(*bad->as_before), bad->draft.series});
-        if (!found.result) take_for_retry(*call);
+        if (!found.result) call->take_for_retry();
         call->exchange->respond(refuse(*call, bad->draft, entry != nullptr || !found.result));
       });
 }
@@ -362,7 +360,8 @@ void serve_archive(const SharedCall& call) {
     read_body(*call, [&](json::Fields& body) { *archive = json::read_archive(body); });
   };
   attempt(call, true, read, [call, archive] {
-    take_for_retry(*call);
+    call->take_for_retry();
+    if (!json::parse_event(call->reference) && !may_wait_for(api::kCatalogue, *call)) return;
     call->services.events.find_id(
         call->reference, false,
         [call, archive](std::optional<Named> named, const client::Reply& why) {

@@ -1,5 +1,6 @@
 #include "tessera/frontends/gateway/consumers.h"
 
+#include "tessera/frontends/gateway/waiting.h"
 #include "tessera/host/client/order_feed.h"
 #include "tessera/tickets/json/commands.h"
 #include "tessera/tickets/json/feed_receipt.h"
@@ -7,9 +8,17 @@
 namespace tessera::gateway {
 namespace {
 
+// One call may wait for several groups at once, so each request has a place of its own.
 client::Submit as_operator(const SharedCall& call) {
   return [call](client::Request request, client::Callback done) {
-    call->services.operators->submit(std::move(request), std::move(done));
+    std::optional<WaitingRoom::Place> place = place_to_wait_for(request.event, *call);
+    if (!place) return done(no_place_to_wait());
+    call->services.operators->submit(
+        std::move(request), [place = std::make_shared<WaitingRoom::Place>(std::move(*place)),
+                             done = std::move(done)](client::Reply&& reply) {
+          *place = {};
+          done(std::move(reply));
+        });
   };
 }
 
@@ -20,7 +29,7 @@ void change_consumers(const SharedCall& call, api::Command command) {
     read_body(*call, [&](json::Fields& body) { request->payload = json::read_payload(body); });
   };
   attempt(call, true, read, [call, request] {
-    call->services.operators->submit(std::move(*request), [call](client::Reply&& reply) {
+    as_operator(call)(std::move(*request), [call](client::Reply&& reply) {
       if (reply.is(api::Status::kInvalid) && reply.cause == client::Cause::kAnswered)
         reply.detail = json::kConsumerRules;
       answer(call, std::move(reply));
@@ -63,6 +72,7 @@ void serve_acknowledge(const SharedCall& call) {
     });
   };
   attempt(call, true, read, [call, receipt] {
+    call->take_for_retry();
     client::acknowledge(as_operator(call), *receipt, client::kDefaultTimeout, answering(call));
   });
 }

@@ -80,9 +80,10 @@ void Feeds::open(const SharedCall& call, api::Cursor after) {
                                   {"X-Content-Type-Options", "nosniff"},
                                   {"X-Accel-Buffering", "no"}}};
   call->add_origin(head);
-  call->exchange->open_stream(
-      head, [this, exchange = call->exchange, route = &call->route, event = call->event->id,
-             after] { wait({exchange, route, os::now()}, event, after, true); });
+  call->exchange->open_stream(head, [this, exchange = call->exchange, route = &call->route,
+                                     event = call->event->id, after] {
+    wait({exchange, route, os::now()}, event, after, true);
+  });
 }
 
 Feeds::Audience& Feeds::wait(Viewer viewer, api::EventId event, api::Cursor cursor, bool at_once) {
@@ -182,11 +183,8 @@ bool Feeds::turns_out(const Viewer& viewer) const {
   if (!viewer.exchange->is_open()) return true;
   const Bearer bearer = tokens_.bearer_of(viewer.exchange->request().authorization);
   if (bearer.may_call(*viewer.route)) return false;
-  const Problem forbidden = problem_of(api::Status::kForbidden, "");
-  viewer.exchange->write_stream(
-      http::share(problem_text(bearer.role == Role::kAnyone ? unauthorized(forbidden) : forbidden),
-                  http::Claim()),
-      [exchange = viewer.exchange] { exchange->end_stream(); });
+  viewer.exchange->write_stream(http::share(problem_text(bearer.refusal_of(*viewer.route))),
+                                [exchange = viewer.exchange] { exchange->end_stream(); });
   return true;
 }
 

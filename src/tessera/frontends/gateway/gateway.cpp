@@ -8,7 +8,6 @@
 
 #include "tessera/frontends/gateway/assets.h"
 #include "tessera/frontends/gateway/batch.h"
-#include "tessera/frontends/gateway/catalogue.h"
 #include "tessera/frontends/gateway/cluster_view.h"
 #include "tessera/frontends/gateway/feeds.h"
 #include "tessera/frontends/gateway/metrics.h"
@@ -99,15 +98,6 @@ client::Operation operation_of(const http::Request& head) {
   return client::Operation(head.may_be_retry() ? kKeyed : kFirst);
 }
 
-// A creation or an archiving is repeated without a key, so any call may be a retry.
-Problem refuse_token(const Route& route, const http::Request& head) {
-  const bool repeats =
-      route.serve == serve_create || route.serve == serve_import || route.serve == serve_archive;
-  const client::Operation operation =
-      repeats ? client::Operation(client::Operation::Tries::kKeyed) : operation_of(head);
-  return problem_of(operation.after_look_up(client::rejection(api::Status::kForbidden)));
-}
-
 // What needs no token.
 std::optional<http::Response> find_public(const Target& target) {
   if (target.segments.size() > 1) return std::nullopt;
@@ -126,12 +116,13 @@ http::Response refuse_path(std::string allowed) {
 }
 
 http::Response refuse_bearer(const Bearer& bearer, const Route& route, const http::Request& head) {
-  Problem forbidden = refuse_token(route, head);
-  if (bearer.role >= route.role) {
-    forbidden.detail = fmt::format("this token lacks the scope {}",
-                                   config::kScopeNames[static_cast<size_t>(scope_of(route))]);
-  }
-  return to_response(bearer.role == Role::kAnyone ? unauthorized(forbidden) : forbidden);
+  const client::Operation operation = is_repeated_without_key(route)
+                                          ? client::Operation(client::Operation::Tries::kKeyed)
+                                          : operation_of(head);
+  Problem problem = bearer.refusal_of(route);
+  problem.unknown =
+      problem_of(operation.after_look_up(client::rejection(api::Status::kForbidden))).unknown;
+  return to_response(problem);
 }
 
 // Before it is sent on, so that one whose answer never comes is there too.

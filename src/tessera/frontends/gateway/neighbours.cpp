@@ -27,7 +27,7 @@ api::EventId Neighbours::resolve(std::string_view reference, std::optional<api::
     known = names_.emplace(known, reference, *recalled);
   }
   const auto [event, reused] = known->second;
-  if (reused && needs_ids_) throw json::name_reused(reference, event);
+  if (reused && (needs_ids_ || !least)) throw json::name_reused(reference, event);
   return event;
 }
 
@@ -62,19 +62,21 @@ bool Neighbours::can_show(const api::Result& result) {
   });
 }
 
-void Neighbours::mend(Mended then) {
+void Neighbours::mend(const std::function<bool(api::EventId)>& may_wait_for, Mended then) {
   const Wanted wanted = std::exchange(wanted_, std::nullopt).value_or(Wanted{});
   // The answer's `event` is the call's own, so the detail says which one is meant.
   const auto fail = [reference = wanted.reference, then](client::Reply why) {
     if (why.detail.empty()) why.detail = "this is about " + json::quote(reference);
     then(&why);
   };
+  if (!json::parse_event(wanted.reference) && !may_wait_for(api::kCatalogue)) return;
   events_->find_id(wanted.reference, false,
-                   [this, wanted, fail, then = std::move(then)](std::optional<Named> named,
-                                                                const client::Reply& why) {
+                   [this, wanted, fail, may_wait_for, then = std::move(then)](
+                       std::optional<Named> named, const client::Reply& why) {
                      if (!named) return fail(why);
                      names_.emplace_back(wanted.reference, *named);
                      if (!wanted.least) return then(nullptr);
+                     if (!may_wait_for(named->event)) return;
                      events_->find_labels(
                          named->event, *wanted.least,
                          [this, fail, then](SharedEvent event, const client::Reply& failure) {

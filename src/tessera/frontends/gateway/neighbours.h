@@ -16,6 +16,7 @@ class Neighbours final : public json::Neighbours {
 
   // Comes before each reading of the body.
   void begin(bool needs_ids) { needs_ids_ = needs_ids; }
+  // It is for an order's number, which means something in one event only.
   api::EventId id_of(std::string_view reference) override { return resolve(reference, {}); }
   Found find(std::string_view reference) override;
   const api::SeatIndex& labels(api::EventId event, api::Revision least) override;
@@ -23,8 +24,9 @@ class Neighbours final : public json::Neighbours {
   // After a reading has failed. A label may have been added since its event was cached.
   bool may_mend(bool label_unknown);
   bool can_show(const api::Result& result);
-  // Follows one of those two. `then` must keep this alive.
-  void mend(Mended then);
+  // Follows one of those two. `then` must keep this alive. It is never called if `may_wait_for`
+  // refuses the catalogue or the event.
+  void mend(const std::function<bool(api::EventId)>& may_wait_for, Mended then);
 
  private:
   struct Wanted {

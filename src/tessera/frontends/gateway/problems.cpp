@@ -78,13 +78,11 @@ Problem problem_of(const client::Reply& reply) {
   }
   if (reply.cause == client::Cause::kShed) {
     const auto [code, title] = client::shedding_of(reply);
-    return {429, code, title, "", unknown};
+    // Waiting mends no damage, so that must not look like overload to a caller that retries.
+    if (code == "payload_damaged") return {500, code, title, "", unknown};
+    return {429, code, title, reply.detail, unknown};
   }
   return {504, "timed_out", "The event's group did not answer in time", reply.detail, unknown};
-}
-
-Problem unauthorized(const Problem& forbidden) {
-  return {401, "unauthorized", "A valid bearer token is required", "", forbidden.unknown};
 }
 
 Problem no_such_path() {

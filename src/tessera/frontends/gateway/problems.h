@@ -22,8 +22,6 @@ Problem problem_of(http::Fault fault);
 // For a reply that is not a success.
 Problem problem_of(const client::Reply& reply);
 
-// For a request without any valid token, which ends as one with a lesser token does.
-Problem unauthorized(const Problem& forbidden);
 Problem no_such_path();
 Problem wrong_method();
 Problem invalid_manifest(std::string detail);

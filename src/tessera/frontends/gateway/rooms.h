@@ -2,7 +2,7 @@
 #pragma once
 
 #include "tessera/base/bytes.h"
-#include "tessera/frontends/gateway/silent_room.h"
+#include "tessera/frontends/gateway/waiting_room.h"
 #include "tessera/host/http/room.h"
 #include "tessera/host/os/memory.h"
 
@@ -24,12 +24,15 @@ struct Rooms {
   // Requests for public maps, and their answers.
   http::Room crowd{64 * kMiB};
   // Items of batches and streams of HTTP/2: 32,000 at once, unless memory is short.
-  http::Room calls{std::min(256 * kMiB, os::usable_memory_bytes() / 16)};
+  const size_t calls_bytes = std::min(256 * kMiB, os::usable_memory_bytes() / 16);
+  http::Room calls{calls_bytes};
 
-  // Calls that wait for silent groups. Each counts its body, or its connection's share of `sales`
-  // if that is more.
-  SilentRoom silent{kSalesBytes};
+  // Calls that wait for groups. It stands for whatever they could run out of: each counts its body
+  // as a share of `sales`, or if that is more, its share of the connections or of `calls`.
+  WaitingRoom waiting{kSalesBytes};
   std::atomic<size_t> connection_share = 0;
+  // So that one group fills at most half of `calls`, of which reads get only three quarters.
+  const size_t call_share = kSalesBytes * http::kCallBytes / calls_bytes * 3 / 2;
 };
 
 }  // namespace tessera::gateway

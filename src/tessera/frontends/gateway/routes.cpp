@@ -20,13 +20,21 @@ Command plain(Input /*in*/) {
   return T{};
 }
 
-Command hold(Input in) { return json::read_hold(in.fields, in.index, &in.neighbours); }
+Command hold(Input in) {
+  // It names an order by its number.
+  if (!in.reused_name.empty() && in.fields.has("replaces"))
+    throw json::name_reused(in.reused_name, in.event);
+  return json::read_hold(in.fields, in.index, &in.neighbours);
+}
 Command hold_package(Input in) {
   if (!api::is_series(in.event)) throw json::Error("only a series has packages");
   return json::read_package(in.fields, in.neighbours);
 }
 Command cancel(Input in) {
   if (api::is_series(in.event)) throw json::Error("cancel a series date by date");
+  // It refunds every order, so a slip in the path or an empty body must not be enough.
+  if (json::parse_event(in.fields.text_or("event", "")) != in.event)
+    throw json::Error("the body's event must be the ID of the event that the path names");
   return api::CancelEvent{};
 }
 Command read_hold(Input in) { return api::ReadHold{json::parse_hold(in.item)}; }
@@ -194,6 +202,12 @@ Match match(std::string_view method, std::span<const std::string_view> segments)
     found.allowed.append(found.allowed.empty() ? "" : ", ").append(route.method);
   }
   return found;
+}
+
+bool is_repeated_without_key(const Route& route) {
+  constexpr std::array kServers{serve_create,  serve_create_series, serve_import,
+                                serve_archive, serve_acknowledge,   serve_batch};
+  return std::ranges::count(kServers, route.serve) > 0;
 }
 
 const Route& route_of(size_t operation) { return kRoutes.at(operation - 1); }

@@ -16,6 +16,8 @@ struct Match {
 // `segments` are the path's, decoded.
 Match match(std::string_view method, std::span<const std::string_view> segments);
 const Route& route_of(size_t operation);
+// Its callers repeat it without a key, or with the keys inside it, so any call may be a retry.
+bool is_repeated_without_key(const Route& route);
 // Someone who has a hold waits for it.
 inline bool is_urgent(const Route& route) {
   return route.path.find("{hold}/") != std::string::npos;

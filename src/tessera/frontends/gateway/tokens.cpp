@@ -39,6 +39,16 @@ bool Bearer::may_call(const Route& route) const {
          token->scopes[static_cast<size_t>(scope_of(route))];
 }
 
+Problem Bearer::refusal_of(const Route& route) const {
+  if (role == Role::kAnyone) return {401, "unauthorized", "A valid bearer token is required"};
+  Problem problem = problem_of(api::Status::kForbidden);
+  if (role < route.role) return problem;
+  problem.title = "The token's scopes do not allow this";
+  problem.detail = "this token lacks the scope " +
+                   std::string(config::kScopeNames[static_cast<size_t>(scope_of(route))]);
+  return problem;
+}
+
 Bearer Tokens::bearer_of(std::string_view authorization) const {
   constexpr absl::string_view kScheme = "Bearer ";
   if (!absl::StartsWithIgnoreCase({authorization.data(), authorization.size()}, kScheme)) {

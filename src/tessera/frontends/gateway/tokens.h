@@ -4,6 +4,7 @@
 
 namespace tessera::gateway {
 
+struct Problem;
 struct Route;
 
 // Each may do all that the ones before it may, within its token's scopes.
@@ -17,6 +18,8 @@ struct Bearer {
   const config::Token* token = nullptr;  // Null for kAnyone. It lasts until the tokens change.
 
   [[nodiscard]] bool may_call(const Route& route) const;
+  // Why it may not.
+  [[nodiscard]] Problem refusal_of(const Route& route) const;
 };
 
 struct Tokens {
