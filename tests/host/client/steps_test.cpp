@@ -135,7 +135,8 @@ TEST_F(Steps, ADateWithoutAKeyMayBeARepeat) {
 
 TEST_F(Steps, ADateWithOtherDecimalsTakesNoName) {
   create_date();
-  end<api::ReadManifest>(kTour, answer(api::PackedManifest{api::pack(api::series_manifest({}, 0))}));
+  end<api::ReadManifest>(kTour,
+                         answer(api::PackedManifest{api::pack(api::series_manifest({}, 0))}));
   expect_end(Outcome::kNotDone);
   EXPECT_EQ(last_.value().detail, "its currency must have 0 decimals, as its series' has");
 }

@@ -1,4 +1,5 @@
-// Archiving an event: its group deletes it, and then the catalogue frees its name.
+// Archiving an event: the catalogue names the feed's consumers, the event's group deletes the event
+// if they have read its orders, and then the catalogue frees its name.
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/client/steps.h"
 
@@ -15,15 +16,41 @@ class Archiving : public Sequence<Archiving> {
         timeout_(timeout),
         done_(std::move(done)) {
     archive_.listed = false;
+    archive_.consumers.reset();
   }
 
   void start() {
+    client_.submit({.command = api::ListConsumers{}, .timeout = timeout_},
+                   calling(&Archiving::on_consumers));
+  }
+
+ private:
+  // Before its switch the catalogue refuses the question, and has no consumers.
+  void on_consumers(Reply&& reply) {
+    if (const auto* list = reply.get<api::ConsumerList>()) {
+      archive_.consumers = list->consumers;
+    } else if (!reply.result) {
+      // There may be one that has read nothing. So only an event without records can go.
+      archive_.consumers.emplace(1);
+      silence_ = std::move(reply);
+    }
+    to_event();
+  }
+
+  void to_event() {
     client_.submit({.event = event_, .command = archive_, .timeout = timeout_},
                    calling(&Archiving::on_archived));
   }
 
- private:
   void on_archived(Reply&& reply) {
+    // A group that switches after the catalogue refuses any list until then, even an empty one.
+    const bool refuses_list = reply.is(api::Status::kInvalid) && archive_.consumers;
+    if (refuses_list && archive_.consumers->empty()) {
+      archive_.consumers.reset();
+      return to_event();
+    }
+    if (silence_ && (refuses_list || reply.is(api::Status::kFeedUnread)))
+      return done_(operation_.after_look_up(std::move(*silence_)));
     if (reply.is(api::Status::kUnknownEvent) && reply.cause == Cause::kAnswered &&
         !archive_.listed) {
       // Its creation may have been cut short, and have left only the catalogue's entry.
@@ -45,7 +72,7 @@ class Archiving : public Sequence<Archiving> {
     const auto* page = reply.get<api::EventPage>();
     if (page == nullptr) return done_(operation_.after_look_up(std::move(reply)));
     archive_.listed = !page->events.empty() && page->events.front().event == event_;
-    archive_.listed ? start() : done_(std::move(refusal_));
+    archive_.listed ? to_event() : done_(std::move(refusal_));
   }
 
   void on_retired(Reply&& reply) {
@@ -59,6 +86,7 @@ class Archiving : public Sequence<Archiving> {
   Duration timeout_;
   Callback done_;
   Operation operation_;
+  std::optional<Reply> silence_;  // Of the catalogue, when it was asked for the consumers.
   Reply refusal_;
   GroupId group_ = 0;
 };

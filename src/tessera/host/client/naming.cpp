@@ -63,13 +63,18 @@ class Naming : public Sequence<Naming> {
   // A package adds its dates' prices, so a date must have the decimals of its series. Its group
   // checks that too, but only when the name has been taken.
   void on_series(Reply&& reply) {
-    // The catalogue refuses that, or has the answer to an earlier try.
-    if (reply.is(api::Status::kEventArchived)) return write();
-    const auto* packed = reply.get<api::PackedManifest>();
-    if (packed == nullptr) {
-      const Operation operation(event_.id ? Operation::Tries::kKeyed : Operation::Tries::kFirst);
-      return give_up(operation.after_look_up(std::move(reply)));
+    if (reply.is(api::Status::kEventArchived)) {
+      // Its archiving may have been cut short, and the catalogue would then still give the date a
+      // name. Afterwards it refuses the date, or has the answer to an earlier try.
+      client_.submit(
+          {.command = api::RetireEvent{event_.reserve.series}, .timeout = event_.timeout},
+          calling(&Naming::on_series_retired));
+      return;
     }
+    const auto* packed = reply.get<api::PackedManifest>();
+    // Even without a key, an earlier try may have come from a client that could read the series.
+    if (packed == nullptr)
+      return give_up(Operation(Operation::Tries::kKeyed).after_look_up(std::move(reply)));
     const std::optional<api::Manifest> series = api::unpack(packed->bytes);
     if (!series)
       return give_up(rejection(api::Status::kInvalid, "its series' manifest cannot be read"));
@@ -79,6 +84,8 @@ class Naming : public Sequence<Naming> {
         fmt::format("its currency must have {} decimals, as its series' has", series->decimals)));
   }
 
+  void on_series_retired(Reply&& reply) { reply.result ? write() : give_up(std::move(reply)); }
+
   void write() { create(client_, event_, calling(&Naming::on_answer)); }
 
   void on_answer(Reply&& reply) {
@@ -87,9 +94,12 @@ class Naming : public Sequence<Naming> {
     const size_t name_bytes = event_.reserve.name.size();
     if (reply.is(api::Status::kInvalid) && reply.cause == Cause::kAnswered && reply.group == 0 &&
         group > 0 && name_bytes > 0 && name_bytes <= api::kMaxNameBytes) {
+      const bool may_await_switch =
+          (event_.id && event_.reserve.origin.is_read_otherwise) ||
+          (event_.reserve.is_series && reply.detail == api::previous::kNeedsSwitch);
       reply.detail =
           fmt::format("the cluster file of the client that first sent this has no group {}", group);
-      if (event_.id && event_.reserve.origin.is_read_otherwise)
+      if (may_await_switch)
         reply.detail = fmt::format("{}. Or else {}", api::previous::kNeedsSwitch, reply.detail);
     }
     finish(std::move(reply));

@@ -1,5 +1,7 @@
 #include "tessera/host/client/order_feed.h"
 
+#include "tessera/host/client/outcome.h"
+
 namespace tessera::client {
 namespace {
 
@@ -75,21 +77,23 @@ void acknowledge(const Submit& submit, const api::FeedReceipt& receipt, Duration
   // An empty page's answer comes from a log too.
   if (requests.empty())
     requests.push_back({.command = api::Acknowledge{receipt.consumer}, .timeout = timeout});
-  submit_all(submit, std::move(requests), [done = std::move(done)](std::vector<Reply>& replies) {
-    // An event that is archived, or that a restore has lost, has no records left to give.
-    const auto failed = std::ranges::find_if(replies, [](const Reply& reply) {
-      return reply.outcome != Outcome::kDone && !reply.is(api::Status::kEventArchived) &&
-             !reply.is(api::Status::kUnknownEvent);
-    });
-    if (failed == replies.end()) {
-      replies.front().outcome = Outcome::kDone;
-      replies.front().result = api::Status::kOk;
-      return done(std::move(replies.front()));
-    }
-    if (std::ranges::count(replies, Outcome::kNotDone, &Reply::outcome) != std::ssize(replies))
-      failed->outcome = Outcome::kUnknown;
-    done(std::move(*failed));
-  });
+  submit_all(
+      submit, std::move(requests),
+      [done = as_a_repeat(std::move(done))](std::vector<Reply>& replies) {
+        // An event that is archived, or that a restore has lost, has no records left to give.
+        const auto failed = std::ranges::find_if(replies, [](const Reply& reply) {
+          return reply.outcome != Outcome::kDone && !reply.is(api::Status::kEventArchived) &&
+                 !reply.is(api::Status::kUnknownEvent);
+        });
+        if (failed == replies.end()) {
+          replies.front().outcome = Outcome::kDone;
+          replies.front().result = api::Status::kOk;
+          return done(std::move(replies.front()));
+        }
+        if (std::ranges::count(replies, Outcome::kNotDone, &Reply::outcome) != std::ssize(replies))
+          failed->outcome = Outcome::kUnknown;
+        done(std::move(*failed));
+      });
 }
 
 }  // namespace tessera::client

@@ -20,8 +20,8 @@ Shedding shedding_of(const Reply& reply);
 // For a request that is not sent. Its outcome is that of a first try.
 Reply rejection(api::Status status, std::string detail = "");
 
-// A creation or an archiving is repeated without a key, so any call may follow one that took
-// effect. This makes each reply without an answer unknown.
+// A creation, an archiving or an acknowledgement is repeated without a key, so any call may follow
+// one that took effect. This makes each reply without an answer unknown.
 Callback as_a_repeat(Callback done);
 
 // What a caller asked for, with all its steps: the look-ups before it, its writes, and the reads
