@@ -268,7 +268,7 @@ CLI::Option* add_sheet_flags(CLI::App& command, CreateFlags& flags) {
 void add_event_create(CLI::App& event) {
   const auto flags = std::make_shared<CreateFlags>();
   CLI::App& command = SaleSession::add(event, "create", "Create an event; safe to repeat",
-                                       SaleSession::Kind::kCatalogue, KeyKind::kOperator,
+                                       SaleSession::Kind::kCatalogueWrite, KeyKind::kOperator,
                                        [flags](SaleSession& session) { create(session, *flags); });
   command.add_option("name", flags->name, "The event's name")->required();
   auto* csv = add_sheet_flags(command, *flags);
@@ -300,7 +300,7 @@ void add_series_commands(CLI::App& app) {
   const auto flags = std::make_shared<CreateFlags>();
   CLI::App& command =
       SaleSession::add(series, "create", "Create a series, without dates; safe to repeat",
-                       SaleSession::Kind::kCatalogue, KeyKind::kOperator,
+                       SaleSession::Kind::kCatalogueWrite, KeyKind::kOperator,
                        [flags](SaleSession& session) { create_series(session, *flags); });
   command.add_option("name", flags->name, "The series' name")->required();
   add_terms_flags(command, *flags);

@@ -22,6 +22,7 @@ struct SaleFlags {
   std::optional<std::string> tier;
   std::optional<std::string> channel;
   bool split = false;
+  bool all = false;
   std::vector<std::string> dates;
   bool same_seats = false;
   std::optional<std::string> other;        // The order that a hold replaces, or a change's hold.
@@ -98,8 +99,14 @@ void buy(SaleSession& session, const SaleFlags& flags) {
 }
 
 void refund(SaleSession& session, const SaleFlags& flags) {
-  session.run(api::Refund{json::parse_order(flags.subject), part_of(session, flags),
-                          flags.channel.value_or("")});
+  const api::Refund command{json::parse_order(flags.subject), part_of(session, flags),
+                            flags.channel.value_or("")};
+  if (!command.part && !flags.all) {
+    if (api::is_series(session.event()))
+      throw json::Error("give --all to refund the package on every date, or refund a date's order");
+    if (flags.channel) throw json::Error("name the places that go to the channel, or give --all");
+  }
+  session.run(command);
 }
 
 void change_order(SaleSession& session, const SaleFlags& flags) {
@@ -219,6 +226,8 @@ void add_writes(CLI::App& app, const std::shared_ptr<SaleFlags>& flags) {
   flags->places.add_seats_to(*command, "Only these seats");
   flags->places.add_standing_to(*command, "Standing places, counting those refunded before");
   command->add_option("--channel", flags->channel, "Send the seats to this channel");
+  command->add_flag("--all", flags->all, "The whole order; a package or --channel needs it said")
+      ->excludes("--seats", "--standing");
 
   command = &add(app, flags, "change", "Exchange an order's places, or pass them on", Kind::kKeyed,
                  change_order);

@@ -25,7 +25,7 @@ CLI::App& SaleSession::add(CLI::App& parent, const std::string& name, const std:
   session->kind_ = kind;
   session->role_ = role;
   CLI::App& command = *parent.add_subcommand(name, help);
-  if (kind != Kind::kCatalogue) {
+  if (kind != Kind::kCatalogue && kind != Kind::kCatalogueWrite) {
     command.add_option("event", session->event_text_, "The event's name or ID")->required();
   }
   session->cluster_.add_to(command);
@@ -48,7 +48,7 @@ CLI::App& SaleSession::add(CLI::App& parent, const std::string& name, const std:
     session->needs_id_ = std::ranges::any_of(command.parse_order(), [](const CLI::Option* given) {
       return json::needs_event_id(given->get_single_name());
     });
-    if (session->has_key() || session->kind_ == Kind::kRepeatable)
+    if (session->has_key() || session->is_repeatable())
       session->operation_ = client::Operation(client::Operation::Tries::kKeyed);
     try {
       action(*session);
@@ -68,7 +68,7 @@ client::Client& SaleSession::client() {
 }
 
 client::Reply SaleSession::look_up(api::EventId scope, const api::Command& command) {
-  const bool writes = kind_ == Kind::kKeyed || kind_ == Kind::kRepeatable;
+  const bool writes = kind_ == Kind::kKeyed || is_repeatable();
   client::Reply reply =
       client().call({.event = scope, .command = command, .timeout = timeout_, .urgent = urgent_});
   // A package names several events.
@@ -117,7 +117,7 @@ api::EventId SaleSession::id_of(std::string_view reference) {
     return *id;
   const client::Reply reply = look_up(api::kCatalogue, api::FindEvent{std::string(reference)});
   const auto& entry = reply.as<api::EventEntry>();
-  if (entry.name_reused && has_key()) throw json::name_reused(reference, entry.event);
+  if (entry.name_reused && needs_id_) throw json::name_reused(reference, entry.event);
   return entry.event;
 }
 
@@ -149,9 +149,12 @@ client::Reply SaleSession::try_call(api::Command command) {
     packed_manifest();
     request.event = event();
   }
-  if (kind_ != Kind::kKeyed) return client().call(std::move(request));
-  request.id = request_id();
-  request.payload = copy_of(bytes_of(payload_));
+  if (kind_ == Kind::kKeyed) {
+    request.id = request_id();
+    request.payload = copy_of(bytes_of(payload_));
+  } else if (!is_repeatable()) {
+    return client().call(std::move(request));
+  }
   return operation_.after_write(client().call(std::move(request)));
 }
 

@@ -25,7 +25,8 @@ class SaleSession final : public json::Neighbours {
   // What a command takes, beside its own flags.
   enum class Kind : uint8_t {
     kCatalogue,
-    kPlain,       // An event.
+    kCatalogueWrite,  // Nothing: a write that is repeated without a key, as kRepeatable is.
+    kPlain,           // An event.
     kRepeatable,  // An event: a write that is repeated without a key, so any try may be a retry.
     kKeyed,  // An event, --key and a payload: a write that is not safe to repeat without its key.
   };
@@ -75,6 +76,9 @@ class SaleSession final : public json::Neighbours {
                          json::Object extra) const;
 
  private:
+  [[nodiscard]] bool is_repeatable() const {
+    return kind_ == Kind::kRepeatable || kind_ == Kind::kCatalogueWrite;
+  }
   client::Reply look_up(api::EventId scope, const api::Command& command);
   const api::PackedManifest& packed_manifest();
   // Draws a key if none was given.

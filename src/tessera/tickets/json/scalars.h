@@ -36,7 +36,8 @@ std::optional<api::EventId> parse_event(std::string_view text);
 // Whether the path parameter, query parameter or flag of this name has a value that means something
 // in one event only: a key, an order's number or a cursor. With one, a reused name is refused.
 constexpr bool needs_event_id(std::string_view parameter) {
-  return parameter == "key" || parameter == "order" || parameter == "after" || parameter == "seen";
+  return parameter == "key" || parameter == "order" || parameter == "after" ||
+         parameter == "seen" || parameter == "replaces";
 }
 
 // These throw Error. `what` names the value in its message.
