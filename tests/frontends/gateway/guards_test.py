@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import ssl
+import subprocess
 import time
 import unittest
 from contextlib import ExitStack, closing
@@ -259,6 +260,21 @@ class Guards(ClusterTest):
             (keys / "sale.token").unlink()
             child.send_signal(signal.SIGHUP)
             self.assertTrue(is_renewed())
+
+    def test_an_expired_certificate_is_logged_and_its_end_is_a_metric(self) -> None:
+        flags, _ = self.make_certificate()
+        subprocess.run(["openssl", "x509", "-in", flags[1], "-signkey", flags[3], "-days", "-1",
+                        "-out", flags[1]], check=True, capture_output=True)
+        trusting = ssl.create_default_context()
+        trusting.check_hostname, trusting.verify_mode = False, ssl.CERT_NONE
+        end, log = "tessera_gateway_certificate_end_timestamp_seconds", self.folder / "tls.log"
+        with log.open("w") as errors, self.gateway(*flags, errors=errors) as (caller, child):
+            caller.tls = trusting
+            self.assertLess(caller.metrics()[end], time.time())
+            eventually(lambda: "its certificate expired at" in log.read_text())
+            self.make_certificate()
+            child.send_signal(signal.SIGHUP)
+            eventually(lambda: caller.metrics()[end] > time.time())
 
     def test_empty_lines_before_a_request_are_ignored(self) -> None:
         last = HEALTH.replace(b"t\r\n", b"t\r\nConnection: close\r\n")

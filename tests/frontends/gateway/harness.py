@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 from urllib.parse import urlsplit
 
 import contract
@@ -270,12 +270,13 @@ class ClusterTest(unittest.TestCase):
         return ["gateway", "-c", config, "--threads", threads, *flags]
 
     @contextmanager
-    def gateway(self, *flags: Any, limit: str | None = None,
+    def gateway(self, *flags: Any, limit: str | None = None, errors: IO[str] | None = None,
                 **more: Any) -> Iterator[tuple[Caller, "subprocess.Popen[str]"]]:
         """Another gateway. It must run until it is told to stop, and then stop cleanly."""
         command = [BIN / "tessera", *self.gateway_command("--port", 0, *flags, **more)]
         command = ["prlimit", limit, *command] if limit else command
-        with Gateway(list(map(str, command)), stdout=subprocess.PIPE, text=True) as child:
+        with Gateway(list(map(str, command)), stdout=subprocess.PIPE, stderr=errors,
+                     text=True) as child:
             assert child.stdout
             try:
                 yield Caller(child.stdout.readline().split()[-1], self.sale.token), child

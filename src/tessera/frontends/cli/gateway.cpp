@@ -11,6 +11,7 @@
 #include "tessera/host/config/text_file.h"
 #include "tessera/host/config/tokens.h"
 #include "tessera/host/net/atlas.h"
+#include "tessera/host/os/clock.h"
 #include "tessera/host/os/cores.h"
 #include "tessera/host/os/signals.h"
 #include "tessera/host/server/logging.h"
@@ -108,6 +109,15 @@ void reload_gateway(http::Server& server, const GatewayFlags& flags, TokenFiles&
   spdlog::warn("SIGHUP: it keeps its earlier certificate and public events: {}", error.what());
 }
 
+// It is served all the same, since a load balancer in front may not check it.
+std::string certificate_problem(const http::Server& server) {
+  const http::Validity validity = server.validity().value_or(http::Validity{});
+  const UnixMs now = os::wall_clock();
+  if (now > validity.until) return "expired at " + json::time_text(validity.until);
+  if (now < validity.from) return "is not valid before " + json::time_text(validity.from);
+  return "";
+}
+
 void refresh_and_log(config::KeyWatch& keys) {
   const std::string before = keys.problem();
   if (keys.refresh()) spdlog::info("it has taken its changed key files");
@@ -162,9 +172,18 @@ void run(GatewayFlags& flags) {
   fmt::print("gateway listening on {}\n", server->url());
   std::fflush(stdout);
   if (!flags.url_file.empty()) config::replace_text(flags.url_file, server->url() + "\n");
+  std::string told;
+  const auto watch_certificate = [&] {
+    const std::string problem = certificate_problem(*server);
+    if (std::exchange(told, problem) != problem && !problem.empty())
+      spdlog::error("its certificate {}, so callers will refuse it: renew it, and send SIGHUP",
+                    problem);
+  };
+  watch_certificate();
   watch_file_until(stops, options.client, [&](bool hung_up) {
     tokens.refresh(*server);
     if (hung_up) reload_gateway(*server, flags, tokens);
+    watch_certificate();
   });
 }
 

@@ -270,6 +270,8 @@ class Handler final : public http::Handler {
     admitted_ = nullptr;
   }
 
+  void give(http::Validity validity) { shared_->metrics.set_certificate_end(validity.until); }
+
   void give(const Access& access) {
     give(access.tokens);
     if (station_.thread == 0) shared_->public_maps.publish(access.public_events);
@@ -300,6 +302,8 @@ std::unique_ptr<http::Server> start(Options options) {
     return std::make_unique<Handler>(shared, loop);
   });
   shared->rooms.connection_share = Rooms::kSalesBytes / server->max_connections();
+  if (const auto validity = server->validity())
+    shared->metrics.set_certificate_end(validity->until);
   return server;
 }
 
@@ -309,6 +313,8 @@ void set_tokens(http::Server& server, const Tokens& tokens) {
 
 void reload(http::Server& server, const Access& access) {
   server.reload([access](http::Handler& own) { static_cast<Handler&>(own).give(access); });
+  if (const std::optional<http::Validity> validity = server.validity())
+    server.update([validity](http::Handler& own) { static_cast<Handler&>(own).give(*validity); });
 }
 
 }  // namespace tessera::gateway

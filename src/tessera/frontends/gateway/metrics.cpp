@@ -109,6 +109,10 @@ std::string Metrics::text() const {
     text += admin::metric_lines(kStages, fmt::format(R"(stage="{}")", kStageNames[i]),
                                 counts.stages[i]);
   }
+  if (const UnixMs end = certificate_end_; end != 0) {
+    text += single("tessera_gateway_certificate_end_timestamp_seconds",
+                   "When the first certificate of its chain expires", end / 1e3);
+  }
   channel::Traffic sent;
   for (const Senders* senders : senders_) {
     for (const Sender& sender : *senders) sent += sender.traffic();

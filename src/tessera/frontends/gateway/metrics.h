@@ -19,6 +19,7 @@ class Metrics {
   // `operation` is as in Match, or 0 for what is no operation.
   void count(size_t thread, size_t operation, const http::Response& answer, Duration wait);
   void count(size_t thread, const Stages& stages);
+  void set_certificate_end(UnixMs end) { certificate_end_ = end; }
   [[nodiscard]] std::string text() const;
 
  private:
@@ -40,6 +41,7 @@ class Metrics {
   const std::vector<const Senders*> senders_;
   const double injected_loss_;
   const UnixMs started_;
+  std::atomic<UnixMs> certificate_end_ = 0;  // 0 without TLS.
 };
 
 }  // namespace tessera::gateway

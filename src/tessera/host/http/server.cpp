@@ -248,8 +248,12 @@ void Server::update(const std::function<void(Handler&)>& change) {
 }
 
 void Server::reload(const std::function<void(Handler&)>& update) {
-  const std::optional<Tls> tls = load_tls(parts_->options);
-  for (const auto& worker : parts_->workers) worker->reload(tls, update);
+  parts_->tls = load_tls(parts_->options);
+  for (const auto& worker : parts_->workers) worker->reload(parts_->tls, update);
+}
+
+std::optional<Validity> Server::validity() const {
+  return parts_->tls ? std::optional(parts_->tls->validity()) : std::nullopt;
 }
 
 uint16_t Server::port() const { return parts_->endpoint.port(); }

@@ -4,6 +4,7 @@
 
 #include "tessera/base/bytes.h"
 #include "tessera/host/http/handler.h"
+#include "tessera/host/http/stream.h"
 
 namespace tessera::http {
 
@@ -58,6 +59,8 @@ class Server {
   [[nodiscard]] uint16_t port() const;
   [[nodiscard]] std::string url() const;
   [[nodiscard]] size_t max_connections() const;
+  // Of the certificate that new connections get. For the thread that calls `reload`.
+  [[nodiscard]] std::optional<Validity> validity() const;
 
  private:
   struct Parts;

@@ -9,6 +9,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <ctime>
 
 #include "tessera/base/bytes.h"
 #include "tessera/base/check.h"
@@ -35,6 +36,12 @@ void require(int result, std::string_view what, const std::string& file) {
   if (result == 1) return;
   throw std::runtime_error(
       fmt::format("cannot use the TLS {} '{}': {}", what, file, take_tls_error()));
+}
+
+UnixMs unix_ms_of(const ASN1_TIME* time) {
+  std::tm parts{};
+  ASN1_TIME_to_tm(time, &parts);
+  return 1000 * static_cast<UnixMs>(std::max<std::time_t>(0, timegm(&parts)));
 }
 
 // Each name follows its length. The first is preferred.
@@ -76,6 +83,19 @@ Tls Tls::for_server(const std::string& certificate_file, const std::string& key_
   }
   SSL_CTX_set_alpn_select_cb(context, pick_protocol, nullptr);
   return tls;
+}
+
+Validity Tls::validity() const {
+  Validity validity;
+  const auto narrow_to = [&validity](const X509* certificate) {
+    validity.from = std::max(validity.from, unix_ms_of(X509_get0_notBefore(certificate)));
+    validity.until = std::min(validity.until, unix_ms_of(X509_get0_notAfter(certificate)));
+  };
+  narrow_to(SSL_CTX_get0_certificate(context_.get()));
+  STACK_OF(X509)* issuers = nullptr;
+  SSL_CTX_get0_chain_certs(context_.get(), &issuers);
+  for (int i = 0; i < sk_X509_num(issuers); ++i) narrow_to(sk_X509_value(issuers, i));
+  return validity;
 }
 
 Tls Tls::for_client(const std::string& trusted_file, bool http2) {

@@ -14,12 +14,21 @@ struct ssl_ctx_st;
 
 namespace tessera::http {
 
+// The time in which every certificate of a chain is valid.
+struct Validity {
+  UnixMs from = 0;
+  UnixMs until = UINT64_MAX;
+};
+
 // TLS 1.2 or later. Any threads may share it. Both ways to make it throw std::runtime_error.
 class Tls {
  public:
   static Tls for_server(const std::string& certificate_file, const std::string& key_file);
   // Trusts the certificates in that file, or without one the system's.
   static Tls for_client(const std::string& trusted_file, bool http2);
+
+  // Only for a server's.
+  [[nodiscard]] Validity validity() const;
 
  private:
   friend class Stream;
