@@ -7,90 +7,25 @@
 #include "tessera/base/codec.h"
 #include "tessera/tickets/results/saved.h"
 #include "tessera/tickets/state/memory_backend.h"
-#include "tickets/state/helpers.h"
+#include "tickets/results/fixture.h"
 
 namespace tessera::results {
 namespace {
 
-const Bytes kReused{0xee};
-
-// Results over a service whose every execution gives a new result.
-class ResultsTest : public testing::Test {
- protected:
-  ResultsTest() { restart(); }
-
-  void restart() {
-    job_ = nullptr;
-    store_ = std::make_unique<state::Store>(backend_);
-    recorder_ = std::make_unique<Recorder>(*store_, kReused, bytes_of("secret"), limits_);
-    events_.clear();
-    // These are loaded as a start loads them, and the others when they are first used.
-    for (Results& loaded : Results::load(*recorder_, std::array<uint64_t, 2>{0, 1})) {
-      const uint64_t event = loaded.event();
-      events_.emplace(event, std::move(loaded));
-    }
-  }
-  Results& results_of(uint64_t event) {
-    const auto [found, added] = events_.try_emplace(event, *recorder_, event);
-    if (added) found->second.reload();
-    return found->second;
-  }
-
-  void finish_checkpoint() {
-    if (job_) std::exchange(job_, nullptr)();
-  }
-  void start_checkpoint() {
-    finish_checkpoint();
-    job_ = store_->freeze({}, recorder_->freeze());
-    sweep_due_ = true;
-  }
-  // Leaves no result in memory.
-  void age() {
-    start_checkpoint();
-    start_checkpoint();
-    finish_checkpoint();
-  }
-
-  Answer send(uint64_t event, uint64_t client, uint64_t counter, std::string_view command = "c",
-              uint64_t payload = 0) {
-    return send(event, {{7, client}, counter}, command, payload);
-  }
-  Answer send(uint64_t event, const RequestId& id, std::string_view command = "c",
-              uint64_t payload = 0) {
-    stamp_ = {stamp_.position + 1, stamp_.time + 1};
-    recorder_->begin_entry(stamp_.time);
-    if (std::exchange(sweep_due_, false)) {
-      for (auto& [any, results] : events_) results.sweep();
-    }
-    const Request request{.scope = event,
-                          .id = id,
-                          .command = bytes_of(command),
-                          .payload_size = payload == 0 ? 0U : 1U,
-                          .payload_digest = {{payload}},
-                          .payload_checksum = {payload},
-                          .format = format_,
-                          .new_id = new_id_};
-    Bytes result;
-    results_of(event).apply(request, stamp_, sink_,
-                            [&] { return ByteView(result = encode(++runs_)); });
-    return sink_.get();
-  }
-
-  std::shared_ptr<state::Backend> backend_ = std::make_shared<state::MemoryBackend>();
-  ClientLimits limits_{.shelf_bytes = 0};
-  uint8_t format_ = kLogFormat;
-  bool new_id_ = false;
-  std::unique_ptr<state::Store> store_;
-  std::unique_ptr<Recorder> recorder_;
-  std::map<uint64_t, Results> events_;
-  bool sweep_due_ = false;
-  state::CheckpointJob job_;
-  state::LastAnswer sink_;
-  Stamp stamp_{position_of(Index{1'000'000}, 0), 1'800'000'000'000};
-  uint64_t runs_ = 0;
-};
-
-bool same(const Answer& a, const Answer& b) { return a.stamp == b.stamp && a.result == b.result; }
+// A known issue. Outcomes that come during a move's copy wait in memory, even after a checkpoint
+// has saved them. With too many the trail is lost, and the move fails.
+TEST_F(ResultsTest, ATrailIsExpectedToFailToOutlastALongCopy) {
+  limits_.max_trail = 100;
+  restart();
+  const Trail earlier = results_of(1).start_trail(store_->view());
+  uint64_t counter = 0;
+  const auto survives = [&](size_t writes) {
+    for (size_t done = 0; done < writes; ++done, age()) send(1, 1, ++counter);
+    return results_of(1).take_trail().has_value();
+  };
+  EXPECT_TRUE(survives(limits_.max_trail));
+  EXPECT_FALSE(survives(limits_.max_trail + 1));
+}
 
 TEST_F(ResultsTest, MatchesAPlainMapThroughCheckpointsEvictionsAndRestarts) {
   limits_ = {.idle_s = 1, .max_resident = 20, .shelf_bytes = 64 * kKiB};
@@ -201,13 +136,7 @@ TEST_F(ResultsTest, AnIdOnAStrandThatThePreviousFormatTookIsKnownWhereItsEventMo
   const Answer second = send(1, recent);
   format_ = wire::kStrandFormat;
 
-  const auto view = store_->view();
-  view->scan(state::Key::whole_event(1), {}, [&](ByteView suffix, ByteView value) {
-    store_->put(state::Key::whole_event(2).add(suffix), value);
-    results_of(2).note_copied(suffix, value);
-    return true;
-  });
-  for (const Streak& streak : results_of(1).start_trail(view).take(9)) results_of(2).adopt(streak);
+  copy_event(1, 2);
   EXPECT_TRUE(same(send(2, saved), first));
   EXPECT_TRUE(same(send(2, recent), second));
 }

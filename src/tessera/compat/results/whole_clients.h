@@ -5,7 +5,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <memory>
-#include <optional>
 
 #include "tessera/replication/wire/strand.h"
 
@@ -28,16 +27,16 @@ class WholeClients {
     clients_->insert(client);
   }
 
-  // The request, or else its copy in `older`, with the format by which it is filed.
-  const Request& as_filed(const Request& request, std::optional<Request>& older) const {
+  // The request, or else its copy in `older`, with the format by which it is filed. That is no
+  // std::optional, since g++ would clear all of one for every request.
+  const Request& as_filed(const Request& request, std::unique_ptr<Request>& older) const {
     if (!clients_ || !clients_->contains(request.id.client) || !wire::is_on_strand(request))
         [[likely]]
       return request;
-    older.emplace(request).format = wire::kStrandFormat - 1;
+    older = std::make_unique<Request>(request);
+    older->format = wire::kStrandFormat - 1;
     return *older;
   }
-
-  [[nodiscard]] bool empty() const { return !clients_; }
 
  private:
   std::unique_ptr<absl::flat_hash_set<Uid>> clients_;  // Hardly any event has one.

@@ -9,8 +9,8 @@
 #include "tessera/base/check.h"
 #include "tessera/base/codec.h"
 #include "tessera/base/last_words.h"
-#include "tessera/host/os/read_clock.h"
 #include "tessera/base/xxh3.h"
+#include "tessera/host/os/read_clock.h"
 #include "tessera/host/rocks/checksums.h"
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/held_writes.h"
@@ -129,7 +129,10 @@ Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choic
   env_ = rocksdb::NewCompositeEnv(std::make_shared<GuardedFiles>(
       choices.hold_unsynced_writes ? file_system_holding_writes() : std::move(files)));
   options_.env = env_.get();
-  options_.table_factory.reset(NewBlockBasedTableFactory(table_options(choices.cache_bytes)));
+  const rocksdb::BlockBasedTableOptions table = table_options(choices.cache_bytes);
+  options_.table_factory.reset(NewBlockBasedTableFactory(table));
+  // So that a page of results that was read ahead is not read again. Such values leave it first.
+  options_.blob_cache = table.block_cache;
   spare_the_disk(options_);
   options_.use_direct_io_for_flush_and_compaction =
       choices.direct_writes && !choices.hold_unsynced_writes && takes_direct_writes(directory);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "tessera/host/admin/messages.h"
+#include "tessera/tickets/moves/custody.h"
 #include "tessera/tickets/service/ticket_service.h"
 
 namespace tessera::server {
@@ -40,6 +41,9 @@ class DigestingService final : public Service {
     return service_->freeze(std::move(meta));
   }
   [[nodiscard]] moves::Custody& custody() { return service_->custody(); }
+  [[nodiscard]] std::shared_ptr<const results::PageFinder> page_finder() {
+    return custody().holdings().tenants.page_finder();
+  }
   [[nodiscard]] bool gap_takes_lost_cursor() const { return service_->gap_takes_lost_cursor(); }
   [[nodiscard]] bool install(const Snapshot& snapshot);
   // As admin::GetDigest.

@@ -37,9 +37,9 @@ void ReadAhead::add(const Request& request) {
   const results::Caller caller = results::caller_of(request);
   if (!readers_ || std::exchange(last_, caller) == caller) return;
   ++waiting_;
-  readers_->post([this, caller, free_form = request.id.counter == 0] {
+  readers_->post([this, finder = finder_, caller, free_form = request.id.counter == 0] {
     try {
-      results::read_ahead(*backend_->view(), caller, free_form);
+      results::read_ahead(*backend_->view(), *finder, caller, free_form);
     } catch (const state::Error&) {  // The apply thread finds it too, if it needs those bytes.
     }
     --waiting_;

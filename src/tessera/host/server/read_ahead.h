@@ -2,7 +2,7 @@
 
 #include "tessera/host/os/read_clock.h"
 #include "tessera/host/server/worker.h"
-#include "tessera/tickets/results/period.h"
+#include "tessera/tickets/results/page_finder.h"
 #include "tessera/tickets/state/backend.h"
 
 namespace tessera::server {
@@ -22,10 +22,13 @@ class ReadAhead {
   // These two are as in ports/machine.h.
   [[nodiscard]] bool wanted();
   void add(const Request& request);
+  // That of the service's present state. It comes before the first `add`, and after each install.
+  void use(std::shared_ptr<const results::PageFinder> finder) { finder_ = std::move(finder); }
   void stop() { readers_.reset(); }
 
  private:
   std::shared_ptr<const state::Backend> backend_;
+  std::shared_ptr<const results::PageFinder> finder_;
   const os::ReadClock& applying_;
   net::Mailbox& home_;
   Instant looked_;

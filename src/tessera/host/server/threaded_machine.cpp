@@ -23,6 +23,7 @@ ThreadedMachine::ThreadedMachine(std::shared_ptr<state::Backend> backend, Digest
       fetch_("fetch", home, kFetchThreads),
       checkpoint_("checkpoint", home),
       files_("snapshot", home) {
+  read_ahead_.use(service_.page_finder());
   apply_.post([this] { apply_reads_.time_this_thread(); });
 }
 
@@ -156,7 +157,10 @@ void ThreadedMachine::install(Snapshot snapshot, std::function<void(bool)> done)
     const bool intact = service_.install(snapshot);
     if (intact) record_(snapshot.meta);
     if (intact) needs_gap_unmarked_ = service_.gap_takes_lost_cursor();
-    home_.post([done = std::move(done), intact] { done(intact); });
+    home_.post([this, finder = service_.page_finder(), done = std::move(done), intact] {
+      read_ahead_.use(finder);
+      done(intact);
+    });
     installed.set_value();
   });
 }

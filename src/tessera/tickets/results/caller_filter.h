@@ -7,8 +7,8 @@ namespace tessera::results {
 // A caller's name in the filter. It is stored, so it must never change.
 uint64_t fingerprint_of(const Uid& client, bool free_form);
 
-// Tells that a client or a free-form key is new to one event, without asking the store. It has
-// Bloom filters of growing size, at two bytes a caller.
+// Tells that a client, or a key that would have a row, is new to one event, without asking the
+// store. It has Bloom filters of growing size, at two bytes a caller.
 class CallerFilter {
  public:
   // Past `max_bytes` the filters that share it stop growing, and more newcomers cost a look in the

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/compat/results/whole_clients.h"
+#include "tessera/tickets/results/bundles.h"
 #include "tessera/tickets/results/caller_filter.h"
 #include "tessera/tickets/results/period.h"
 #include "tessera/tickets/results/seen.h"
@@ -20,17 +21,21 @@ struct ClientLimits {
   uint32_t idle_s = 120;
   // About 200 MB. Past it clients go as soon as a checkpoint has their results.
   size_t max_resident = 2'000'000;
-  // For the caller filters. Some 100 million callers fit.
+  // For the caller filters. Some 100 million clients fit.
   size_t caller_filter_bytes = 256 * kMiB;
-  // For the newest saved outcomes. Some ten million fit, or three million with free-form keys.
+  // For the newest saved outcomes. Some ten million fit. With free-form keys they take twice this.
   size_t shelf_bytes = 256 * kMiB;
+  // Outcomes that wait for a move to take them: some 300 MB, and ten seconds of a whole group.
+  size_t max_trail = 4'000'000;
 };
 
-// What memory has of one event's callers. It is only a cache: replicas need not agree on it.
+// What memory has of one event's callers. Replicas need not agree on it.
 struct Callers {
   absl::flat_hash_map<Uid, Client> clients;
+  std::shared_ptr<Bundles> bundles;  // Null until there is one. A PageFinder shares them.
+  bool has_key_rows = false;
   CallerFilter filter;
-  quirk::WholeClients whole;  // This alone is complete, and the same on every replica.
+  quirk::WholeClients whole;  // It is complete, and the same on every replica.
 };
 
 // As a start loads them.

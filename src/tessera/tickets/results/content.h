@@ -27,11 +27,16 @@ class ContentKey {
   // The same for one with an identity, whose kind and digests share the bits. A strand has room
   // only for the second digest.
   [[nodiscard]] Checksum content_of(const Request& request, const Identity& identity);
+  // Places a free-form key in its bundle and its index, where no caller can make keys crowd. What
+  // is stored depends on it, so it must never change.
+  [[nodiscard]] uint64_t hash_of(const Uid& key) const {
+    return checksum_of({reinterpret_cast<const uint8_t*>(&key), sizeof key}, key_.words[2]).value;
+  }
 
  private:
   Checksum hash(const Request& request);
 
-  Digest key_;
+  Digest key_;   // Two words for contents, and one for keys.
   Bytes input_;  // Kept for its memory.
 };
 

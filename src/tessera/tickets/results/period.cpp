@@ -12,10 +12,11 @@ namespace {
 constexpr size_t kMaxSpareRecords = 256;
 
 constexpr size_t kMaxUnfiled = 128;
-// Spare series left the cache long ago.
+// Spare series and places for keys left the cache long ago.
 constexpr size_t kSeriesAhead = 4;
-// A period has about a million keys, so at most about sixty events have more than this.
-constexpr size_t kMaxFirstKeys = 16'384;
+constexpr size_t kKeysAppendedAhead = 16;
+// At most, on average. Only repeats walk a chain, and few chains stay in the cache.
+constexpr size_t kKeysPerChain = 4;
 
 auto first_at_least(const Period::Series& series, uint64_t counter) {
   const auto& records = series.records;
@@ -72,20 +73,43 @@ void Period::settle() {
   unfiled_.clear();
 }
 
-void Period::add_key(const Caller& key, const Outcome& outcome) {
-  if (!keys_.insert_or_assign(key, keep(outcome)).second) return;
-  std::vector<Uid>& first = first_keys_[key.event];
-  if (first.size() < kMaxFirstKeys) first.push_back(key.client);
+void Period::chain(size_t place) {
+  Listed& listed = keys_[place];
+  listed.earlier_in_chain = std::exchange(chains_[listed.hash & (chains_.size() - 1)], place + 1);
+}
+
+uint64_t Period::add_key(const Caller& key, uint64_t hash, const Outcome& outcome,
+                         uint64_t unused) {
+  const auto [open, begins] =
+      open_bundles_.try_emplace({key.event, unused == kAsRows}, bundles_.size());
+  if (begins) bundles_.push_back({key.event, unused});
+  uint8_t* const place = arena_.allocate(sizeof(Keyed) + outcome.result.size());
+  std::ranges::copy(outcome.result, place + sizeof(Keyed));
+  const auto* const keyed =
+      new (place) Keyed{key.client, hash, {outcome.stamp, outcome.content, outcome.result.size()}};
+  Bundle& bundle = bundles_[open->second];
+  // A move may bring a key that its target has refused, and a row is then replaced.
+  if (const uint32_t twin = unused == kAsRows ? place_of(key, hash) : 0) {
+    keys_[twin - 1].keyed = keyed;
+    return kAsRows;
+  }
+  if (keys_.size() == kKeysPerChain * chains_.size()) {
+    chains_.assign(2 * chains_.size(), 0);
+    for (size_t earlier = 0; earlier < keys_.size(); ++earlier) chain(earlier);
+  }
+  prefetch(keys_.data() + std::min(keys_.size() + kKeysAppendedAhead, keys_.capacity()));
+  keys_.push_back({keyed, hash, open->second, 0, bundle.newest});
+  chain(keys_.size() - 1);
+  bundle.newest = keys_.size();
+  ++bundle.keys;
+  return bundle.number;
 }
 
 void Period::forget(uint64_t event) {
   forgotten_[event] = series_count_;
-  const auto first = first_keys_.extract(event);
-  if (first.empty()) return;
-  if (first.mapped().size() < kMaxFirstKeys) {
-    for (const Uid& key : first.mapped()) keys_.erase(Caller{event, key});
-  } else {
-    absl::erase_if(keys_, [&](const auto& key) { return key.first.event == event; });
+  for (const bool as_rows : {false, true}) {
+    if (const auto open = open_bundles_.extract({event, as_rows}))
+      bundles_[open.mapped()].is_void = true;
   }
 }
 
@@ -103,14 +127,11 @@ void Period::list(uint64_t event, std::deque<Named>& records) const {
       records.push_back({{series.caller.client, counter}, record});
     }
   }
-  const auto first = first_keys_.find(event);
-  if (first == first_keys_.end()) return;
-  if (first->second.size() < kMaxFirstKeys) {
-    for (const Uid& key : first->second) records.push_back({{key, 0}, find_key({event, key})});
-    return;
-  }
-  for (const auto& [key, record] : keys_) {
-    if (key.event == event) records.push_back({{key.client, 0}, record});
+  for (const bool as_rows : {false, true}) {
+    const auto open = open_bundles_.find({event, as_rows});
+    if (open == open_bundles_.end()) continue;
+    for (uint32_t at = bundles_[open->second].newest; at != 0; at = keys_[at - 1].earlier_in_bundle)
+      records.push_back({{keys_[at - 1].keyed->key, 0}, &keys_[at - 1].keyed->record});
   }
 }
 
@@ -119,10 +140,10 @@ void Period::clear() {
   arena_.clear();
   series_count_ = 0;
   ++generation_;
-  const size_t keys = keys_.size();
-  first_keys_.clear();
+  if (!keys_.empty()) std::ranges::fill(chains_, 0);
   keys_.clear();
-  keys_.reserve(keys);
+  bundles_.clear();
+  open_bundles_.clear();
 }
 
 const Period::Record* Period::find(Hint hint, uint64_t counter) {
@@ -133,9 +154,20 @@ const Period::Record* Period::find(Hint hint, uint64_t counter) {
   return found != series.records.end() && found->counter == counter ? found->record : nullptr;
 }
 
-const Period::Record* Period::find_key(const Caller& key) const {
-  const auto found = keys_.find(key);
-  return found != keys_.end() ? found->second : nullptr;
+uint32_t Period::place_of(const Caller& key, uint64_t hash) const {
+  uint32_t at = chains_[hash & (chains_.size() - 1)];
+  for (; at != 0; at = keys_[at - 1].earlier_in_chain) {
+    const Listed& listed = keys_[at - 1];
+    if (listed.hash != hash || listed.keyed->key != key.client) continue;
+    const Bundle& bundle = bundles_[listed.bundle];
+    if (bundle.event == key.event && !bundle.is_void) break;
+  }
+  return at;
+}
+
+const Period::Record* Period::find_key(const Caller& key, uint64_t hash) const {
+  const uint32_t at = place_of(key, hash);
+  return at != 0 ? &keys_[at - 1].keyed->record : nullptr;
 }
 
 }  // namespace tessera::results

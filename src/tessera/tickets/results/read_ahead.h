@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/replication/wire/strand.h"
+#include "tessera/tickets/results/page_finder.h"
 #include "tessera/tickets/results/saved.h"
 
 namespace tessera::results {
@@ -12,12 +13,7 @@ inline Caller caller_of(const Request& request) {
 
 // Reads what Results::apply may need from the store to tell whether a caller's ID is new, so that
 // it is then in the store's cache. Any thread may call it.
-inline void read_ahead(const state::View& view, const Caller& caller, bool free_form) {
-  if (free_form) {
-    load_outcome(view, caller, 0);
-  } else {
-    load_seen(view, caller);
-  }
-}
+void read_ahead(const state::View& view, const PageFinder& finder, const Caller& caller,
+                bool free_form);
 
 }  // namespace tessera::results

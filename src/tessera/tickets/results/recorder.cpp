@@ -29,6 +29,13 @@ std::shared_ptr<const state::View> Recorder::saved_view(uint64_t event) {
   return rewritten ? store_.view() : store_.durable_view();
 }
 
+std::optional<SavedOutcome> Recorder::find_unsaved(const Caller& key, uint64_t hash) const {
+  const Period::Record* record = periods_[open_]->find_key(key, hash);
+  if (record == nullptr && !periods_[open_]->forgotten().contains(key.event))
+    record = periods_[open_ ^ 1]->find_key(key, hash);
+  return record != nullptr ? own(record->outcome()) : std::nullopt;
+}
+
 void Recorder::add_to_digest(const Caller& caller, uint64_t counter, const Outcome& outcome) {
   const std::array<uint64_t, 8> words{caller.event,           caller.client.high,
                                       caller.client.low,      counter,
@@ -57,9 +64,9 @@ std::function<void(state::Batch&)> Recorder::freeze() {
           shelves = std::move(turn)](state::Batch& batch) mutable {
     shelves.old.clear();
     saver->save(*frozen, *before, batch);
-    shelve(batch, *shelves.empty);
     rolls->save(*frozen, forgotten, batch);
     save_digest(digest, batch);
+    shelve(batch, *shelves.empty);
   };
 }
 

@@ -4,6 +4,7 @@
 
 #include "tessera/tickets/results/clients.h"
 #include "tessera/tickets/results/content.h"
+#include "tessera/tickets/results/page_finder.h"
 #include "tessera/tickets/results/roll.h"
 #include "tessera/tickets/results/saved.h"
 
@@ -17,10 +18,15 @@ class Recorder {
   // Results::load must follow.
   Recorder(state::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits = {});
 
+  // That of the entry being applied. It decides whether new keys are stored as rows or in bundles.
+  void set_format(uint8_t format) { format_ = format; }
   void begin_entry(UnixMs time);
+  // Comes after a batch's calls of Results::prefetch_caller, before anything is applied.
+  void prefetch_keys() { key_lookahead_.run(); }
   // Returns the `finish` for a Store::freeze that follows at once.
   [[nodiscard]] std::function<void(state::Batch&)> freeze();
 
+  [[nodiscard]] std::shared_ptr<const PageFinder> page_finder() const { return page_finder_; }
   // Covers every outcome ever kept, in order.
   [[nodiscard]] Checksum digest() const { return digest_; }
   [[nodiscard]] size_t resident_clients() const { return resident_clients_; }
@@ -31,6 +37,8 @@ class Recorder {
 
   // Where the event's older outcomes are.
   std::shared_ptr<const state::View> saved_view(uint64_t event);
+  // In either period.
+  [[nodiscard]] std::optional<SavedOutcome> find_unsaved(const Caller& key, uint64_t hash) const;
   void add_to_digest(const Caller& caller, uint64_t counter, const Outcome& outcome);
   // Voids all that it has of the event.
   void forget(uint64_t event);
@@ -38,7 +46,10 @@ class Recorder {
   state::Store& store_;
   Bytes id_reused_;
   ContentKey content_key_;
+  std::shared_ptr<PageFinder> page_finder_ = std::make_shared<PageFinder>(content_key_);
+  KeyIndex::Lookahead key_lookahead_;
   ClientLimits limits_;
+  uint8_t format_ = 0;
   size_t resident_clients_ = 0;
   CallerFilter::Budget filter_budget_{limits_.caller_filter_bytes};
   Shelves shelves_{limits_.shelf_bytes};

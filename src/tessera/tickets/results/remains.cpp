@@ -12,18 +12,19 @@ Remains::Remains(Recorder& recorder, uint64_t left_out)
     const auto add = [&](const Caller& caller, uint64_t counter, const Period::Record& record) {
       const bool dropped_since = period.get() != &open && open.forgotten().contains(caller.event);
       if (caller.event == left_out || dropped_since) return;
-      PageWriter page;
-      page.add(record.outcome());
-      unsaved_.push_back({caller.event, {{caller.client, counter}, copy_of(page.bytes())}});
+      unsaved_.push_back({caller.event, streak_of({caller.client, counter}, record.outcome())});
     };
     for (size_t number = 0; number < period->series_count(); ++number) {
       if (period->is_void(number)) continue;
       const Period::Series& series = period->series(number);
       for (const auto [counter, record] : series.records) add(series.caller, counter, *record);
     }
-    for (const auto& [key, record] : period->keys()) add(key, 0, *record);
+    for (const Period::Listed& listed : period->keys()) {
+      const Period::Bundle& bundle = period->bundles()[listed.bundle];
+      if (!bundle.is_void) add({bundle.event, listed.keyed->key}, 0, listed.keyed->record);
+    }
   }
-  // They are taken from the back. A hash table's order would keep a simulated run from repeating.
+  // They are taken from the back, so the steps list them in ascending order.
   std::ranges::sort(unsaved_, std::greater(),
                     [](const EventStreak& one) { return std::pair(one.event, one.streak.first); });
 }
@@ -39,12 +40,12 @@ std::vector<EventStreak> Remains::take(size_t bytes) {
     event_ = first_saved_event(*view_, *event_);
     if (!event_) break;
     const uint64_t event = *event_;
-    const auto visit = [&](ByteView suffix, ByteView page) {
+    const auto visit = [&](ByteView suffix, ByteView value) {
       if (size >= bytes) {
         suffix_ = copy_of(suffix);
         return false;
       }
-      if (const auto first = first_id_in(suffix)) add({event, {*first, copy_of(page)}});
+      for (Streak& streak : streaks_in(suffix, value)) add({event, std::move(streak)});
       return true;
     };
     if (event != left_out_)

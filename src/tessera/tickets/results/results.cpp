@@ -2,8 +2,10 @@
 
 #include "tessera/base/hooks.h"
 #include "tessera/base/prefetch.h"
+#include "tessera/compat/results/key_rows.h"
 #include "tessera/compat/results/unkeyed.h"
 #include "tessera/tickets/results/read_ahead.h"
+#include "tessera/tickets/results/tables.h"
 
 namespace tessera::results {
 
@@ -33,8 +35,6 @@ namespace {
 
 // With no more than these, finding each client twice costs more than it saves.
 constexpr size_t kClientsInCache = 8192;
-// Some 300 MB, and ten seconds of a whole group. A move that is further behind cannot catch up.
-constexpr size_t kMaxTrail = 4'000'000;
 
 // Before this format, an ID with a strand's mark and no draw runs again if format 3 filed it.
 constexpr uint8_t kDrawlessFormat = 5;
@@ -46,30 +46,24 @@ bool send(const Outcome& outcome, AnswerSink& sink) {
 
 }  // namespace
 
-void Results::load_callers(Recorder& recorder, const state::View& view,
-                           std::span<const uint64_t> events, ForEach for_each,
-                           CallersByEvent& loaded) {
-  load_newcomers(view, events, for_each, [&](uint64_t event, std::span<const Checksum> newcomers) {
-    CallerFilter& filter = loaded[event].filter;
-    for (const Checksum caller : newcomers) filter.add(caller.value, recorder.filter_budget_);
-  });
-  for (const Caller& caller : load_whole_clients(view, events, for_each))
-    loaded[caller.event].whole.note(caller.client);
+void Results::set_callers(Callers callers) {
+  if (callers_.bundles || callers.bundles) recorder_->page_finder_->set(event_, callers.bundles);
+  callers_ = std::move(callers);
 }
 
 void Results::reload() {
   const std::shared_ptr<const state::View> view = recorder_->saved_view(event_);
   if (!has_saved(*view, event_)) return;
   CallersByEvent loaded;
-  load_callers(*recorder_, *view, {&event_, 1}, in_turn, loaded);
-  callers_ = std::move(loaded[event_]);
+  load_callers(*view, {&event_, 1}, in_turn, loaded, recorder_->filter_budget_);
+  set_callers(std::move(loaded[event_]));
 }
 
 bool Results::unload() {
   if (recorder_->freezes_ < saved_by_) return false;
   recorder_->resident_clients_ -= callers_.clients.size();
   callers_.filter.clear(recorder_->filter_budget_);
-  callers_ = {};
+  set_callers({});
   return true;
 }
 
@@ -77,11 +71,11 @@ std::vector<Results> Results::load(Recorder& recorder, std::span<const uint64_t>
                                    ForEach for_each) {
   const std::shared_ptr<const state::View> view = recorder.store_.durable_view();
   CallersByEvent loaded = recorder.rolls_->load(*view, events, for_each);
-  load_callers(recorder, *view, events, for_each, loaded);
+  load_callers(*view, events, for_each, loaded, recorder.filter_budget_);
   std::vector<Results> all;
   for (auto& [event, callers] : loaded) {
     recorder.resident_clients_ += callers.clients.size();
-    all.emplace_back(recorder, event).callers_ = std::move(callers);
+    all.emplace_back(recorder, event).set_callers(std::move(callers));
   }
   return all;
 }
@@ -89,8 +83,11 @@ std::vector<Results> Results::load(Recorder& recorder, std::span<const uint64_t>
 void Results::prefetch_caller(const Request& request) const {
   const Caller caller = caller_of(request);
   if (request.id.counter != 0) return prefetch_key(callers_.clients, caller.client);
-  callers_.filter.prefetch(fingerprint_of(caller.client, /*free_form=*/true));
-  prefetch_key(recorder_->periods_[recorder_->open_]->keys(), caller);
+  const uint64_t hash = recorder_->content_key_.hash_of(caller.client);
+  if (callers_.bundles) recorder_->key_lookahead_.add(callers_.bundles->index(), hash);
+  recorder_->periods_[recorder_->open_]->prefetch_chain(hash);
+  if (callers_.has_key_rows) [[unlikely]]
+    callers_.filter.prefetch(fingerprint_of(caller.client, /*free_form=*/true));
 }
 
 void Results::prefetch_client(const Request& request) const {
@@ -106,7 +103,7 @@ void Results::prefetch_client(const Request& request) const {
 
 void Results::apply(const Request& logged, Stamp stamp, AnswerSink& sink,
                     absl::FunctionRef<ByteView()> execute, const Identity* identity) {
-  std::optional<Request> older;
+  std::unique_ptr<Request> older;
   const Request& request = callers_.whole.as_filed(logged, older);
   Caller caller = caller_of(request);
   uint64_t counter = request.id.counter;
@@ -126,8 +123,7 @@ void Results::apply(const Request& logged, Stamp stamp, AnswerSink& sink,
     // first try was lost thus gets id_reused, and its router sends it again as new.
     const Caller off_strand{caller.event, wire::key_off_strand(request.id)};
     if (!request.new_id) {
-      const uint64_t fingerprint = fingerprint_of(off_strand.client, /*free_form=*/true);
-      if (callers_.filter.may_know(fingerprint) && answer_key(off_strand, repeat, sink)) return;
+      if (answer_key(off_strand, repeat, sink)) return;
     } else if (const auto first = find(caller, *client, counter)) {
       if (wire::draw_of(request.id) == 0 && request.format >= kDrawlessFormat) {
         // Format 3 filed such an ID in this very place, but with no draw in its content.
@@ -165,13 +161,31 @@ void Results::keep(const Caller& caller, Client* client, uint64_t counter, const
     client->seen.add(counter);
     callers_.whole.note(caller.client);
   } else {
-    period.add_key(caller, outcome);
+    keep_key(caller, outcome);
   }
   recorder_->add_to_digest(caller, counter, outcome);
   saved_by_ = recorder_->freezes_ + 2;
   if (!trail_) return;
   trail_->add({caller.client, counter}, outcome);
-  if (trail_->size() > kMaxTrail) stop_trail();
+  if (trail_->size() > recorder_->limits_.max_trail) stop_trail();
+}
+
+void Results::keep_key(const Caller& key, const Outcome& outcome) {
+  Period& period = *recorder_->periods_[recorder_->open_];
+  const uint64_t hash = recorder_->content_key_.hash_of(key.client);
+  if (recorder_->format_ > key_rows::kLastFormat) [[likely]]
+    return bundles().add(key, hash, outcome, period);
+  callers_.has_key_rows = true;
+  may_be_known(key, /*free_form=*/true);
+  period.add_key(key, hash, outcome, Period::kAsRows);
+}
+
+Bundles& Results::bundles() {
+  if (!callers_.bundles) [[unlikely]] {
+    callers_.bundles = std::make_shared<Bundles>();
+    recorder_->page_finder_->set(event_, callers_.bundles);
+  }
+  return *callers_.bundles;
 }
 
 void Results::forget() {
@@ -202,17 +216,16 @@ std::optional<Trail> Results::take_trail() {
 }
 
 void Results::note_copied(ByteView suffix, ByteView value) {
-  if (const auto client = client_in(suffix)) callers_.whole.note(*client);
   recorder_->rewritten_[recorder_->open_].insert(event_);
-  for (const Checksum caller : enrol_copied(event_, suffix.front(), value, recorder_->store_))
-    callers_.filter.add(caller.value, recorder_->filter_budget_);
+  enrol_copied(event_, suffix, value, recorder_->store_, callers_, recorder_->filter_budget_);
+  if (suffix.front() == kBundleSizes || suffix.front() == kBundlePages)
+    bundles().note_copied(suffix, value, recorder_->content_key_);
 }
 
 void Results::adopt(const Streak& streak) {
   const Caller caller{event_, streak.first.client};
   uint64_t counter = streak.first.counter;
   Client* const client = counter != 0 ? &client_of(caller) : nullptr;
-  if (client == nullptr) may_be_known(caller, /*free_form=*/true);
   for (PageReader page(streak.page); const auto outcome = page.next(); ++counter) {
     keep(caller, client, counter, *outcome);
   }
@@ -223,8 +236,7 @@ void Results::adopt_unknown(const Streak& streak) {
   uint64_t counter = streak.first.counter;
   Client* const client = counter != 0 ? &client_of(caller) : nullptr;
   for (PageReader page(streak.page); const auto outcome = page.next(); ++counter) {
-    std::optional<SavedOutcome> saved;
-    const bool known = client == nullptr ? find_key(caller, saved).has_value()
+    const bool known = client == nullptr ? find_key(caller).has_value()
                                          : client->seen.check(counter) != Seen::Verdict::kNew &&
                                                find(caller, *client, counter);
     if (!known) keep(caller, client, counter, *outcome);
@@ -257,9 +269,7 @@ Client& Results::client_of(const Caller& caller) {
 
 std::optional<SavedOutcome> Results::find(const Caller& caller, const Client& client,
                                           uint64_t counter) {
-  if (const auto kept = find_in_memory(caller, client, counter)) {
-    return SavedOutcome{{kept->stamp, copy_of(kept->result)}, kept->content};
-  }
+  if (const auto kept = find_in_memory(caller, client, counter)) return own(kept);
   return load_outcome(*recorder_->saved_view(caller.event), caller, counter);
 }
 
@@ -272,20 +282,38 @@ std::optional<Outcome> Results::find_in_memory(const Caller& caller, const Clien
   return recorder_->shelves_.find(caller, counter);
 }
 
-std::optional<Outcome> Results::find_key(const Caller& key, std::optional<SavedOutcome>& saved) {
-  if (!may_be_known(key, /*free_form=*/true)) return std::nullopt;
-  for (const auto& period : recorder_->periods_) {
-    if (const auto* record = period->find_key(key)) return record->outcome();
+std::optional<SavedOutcome> Results::find_key(const Caller& key) {
+  const uint64_t hash = recorder_->content_key_.hash_of(key.client);
+  if (callers_.bundles) {
+    if (auto found = find_in_bundles(key, hash)) return found;
   }
-  if (const auto shelved = recorder_->shelves_.find(key, 0)) return shelved;
-  saved = load_outcome(*recorder_->saved_view(key.event), key, 0);
-  if (!saved) return std::nullopt;
-  return Outcome{saved->answer.stamp, saved->content, saved->answer.result};
+  return callers_.has_key_rows ? find_in_rows(key, hash) : std::nullopt;
+}
+
+std::optional<SavedOutcome> Results::find_in_bundles(const Caller& key, uint64_t hash) {
+  for (const BundlePage& name : callers_.bundles->pages_for(event_, hash)) {
+    const bool is_old = callers_.bundles->is_old(name);
+    if (auto found = is_old ? std::nullopt : recorder_->find_unsaved(key, hash)) return found;
+    std::optional<ByteView> page = recorder_->shelves_.find(name);
+    const auto stored = page ? std::nullopt : recorder_->saved_view(event_)->get(name.key());
+    if (stored) page = *stored;
+    if (!page && is_old) throw state::Damaged("a page of results is missing");
+    if (const auto found = page ? find_in_bundle_page(*page, key.client) : std::nullopt)
+      return own(found);
+  }
+  return std::nullopt;
+}
+
+std::optional<SavedOutcome> Results::find_in_rows(const Caller& key, uint64_t hash) {
+  if (!callers_.filter.may_know(fingerprint_of(key.client, /*free_form=*/true)))
+    return std::nullopt;
+  if (auto found = recorder_->find_unsaved(key, hash)) return found;
+  if (const auto shelved = recorder_->shelves_.find(key, 0)) return own(shelved);
+  return key_rows::load(*recorder_->saved_view(event_), key);
 }
 
 bool Results::answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink) {
-  std::optional<SavedOutcome> saved;
-  const std::optional<Outcome> first = find_key(key, saved);
+  const std::optional<SavedOutcome> first = find_key(key);
   return first && send(repeat.outcome_after(*first), sink);
 }
 

@@ -14,8 +14,7 @@ class Results {
  public:
   // It knows nothing of what the store has.
   Results(Recorder& recorder, uint64_t event) : recorder_(&recorder), event_(event) {}
-  // At a start, for those of these events that have results. They ascend, and include each that is
-  // arriving.
+  // At a start, one for each of these events. They ascend, and include each that is arriving.
   static std::vector<Results> load(Recorder& recorder, std::span<const uint64_t> events,
                                    ForEach for_each = in_turn);
   // Comes first for any other event, and after `unload`. It may wait for the disk.
@@ -33,11 +32,7 @@ class Results {
   void apply(const Request& logged, Stamp stamp, AnswerSink& sink,
              absl::FunctionRef<ByteView()> execute, const Identity* identity = nullptr);
   // Whether a free-form key has an outcome. It may wait for the disk.
-  [[nodiscard]] bool has_key(Uid key) {
-    std::optional<SavedOutcome> saved;
-    return callers_.filter.may_know(fingerprint_of(key, /*free_form=*/true)) &&
-           find_key({event_, key}, saved).has_value();
-  }
+  [[nodiscard]] bool has_key(Uid key) { return find_key({event_, key}).has_value(); }
   // Lets go of them all, when the store has just dropped the event.
   void forget();
 
@@ -58,14 +53,13 @@ class Results {
   // Lets go of the clients that are idle or too many, unless they are in either period.
   void sweep();
   [[nodiscard]] size_t resident_clients() const { return callers_.clients.size(); }
+  // The same on every replica.
+  [[nodiscard]] bool has_bundles() const { return callers_.bundles != nullptr; }
 
  private:
   struct Repeat;
 
-  // Fills in all but the clients.
-  static void load_callers(Recorder& recorder, const state::View& view,
-                           std::span<const uint64_t> events, ForEach for_each,
-                           CallersByEvent& loaded);
+  void set_callers(Callers callers);
 
   // These two are on every write's path, and their second caller would keep them out of line.
   [[gnu::always_inline]] inline void keep(const Caller& caller, Client* client, uint64_t counter,
@@ -77,8 +71,13 @@ class Results {
   std::optional<SavedOutcome> find(const Caller& caller, const Client& client, uint64_t counter);
   std::optional<Outcome> find_in_memory(const Caller& caller, const Client& client,
                                         uint64_t counter);
-  // The outcome of a free-form key, if any. It may read the store, and then points into `saved`.
-  std::optional<Outcome> find_key(const Caller& key, std::optional<SavedOutcome>& saved);
+  // The outcome of a free-form key, if any. These three may read the store.
+  std::optional<SavedOutcome> find_key(const Caller& key);
+  std::optional<SavedOutcome> find_in_bundles(const Caller& key, uint64_t hash);
+  std::optional<SavedOutcome> find_in_rows(const Caller& key, uint64_t hash);
+  void keep_key(const Caller& key, const Outcome& outcome);
+  // Makes them if the event has none.
+  Bundles& bundles();
   // Each returns false if the ID is new, and otherwise answers.
   bool answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink);
   bool answer_counter(const Caller& caller, const Client& client, uint64_t counter,
@@ -86,8 +85,8 @@ class Results {
 
   Recorder* recorder_;
   uint64_t event_;
-  uint64_t saved_by_ =
-      0;  // The recorder's count of freezes at which the store has all its outcomes.
+  // The recorder's count of freezes at which the store has all its outcomes.
+  uint64_t saved_by_ = 0;
   std::unique_ptr<Trail> trail_;
   Callers callers_;
 };

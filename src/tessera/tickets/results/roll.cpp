@@ -4,13 +4,11 @@
 
 #include <algorithm>
 
-#include "tessera/base/codec.h"
+#include "tessera/tickets/results/tables.h"
 
 namespace tessera::results {
 namespace {
 
-// Global: a count of checkpoints -> a Roll.
-constexpr state::Table kRolls = 140;
 // About a minute of a busy sale.
 constexpr size_t kMaxRolls = 64;
 // A start fills this many tables of clients side by side.

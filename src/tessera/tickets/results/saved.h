@@ -5,10 +5,9 @@
 
 #include "tessera/base/for_each.h"
 #include "tessera/replication/ports/service.h"
-#include "tessera/tickets/results/caller_filter.h"
-#include "tessera/tickets/results/period.h"
-#include "tessera/tickets/results/seen.h"
+#include "tessera/tickets/results/clients.h"
 #include "tessera/tickets/results/shelves.h"
+#include "tessera/tickets/results/trail.h"
 #include "tessera/tickets/state/batch.h"
 #include "tessera/tickets/state/store.h"
 
@@ -17,6 +16,24 @@ namespace tessera::results {
 struct SavedOutcome {
   Answer answer;
   Checksum content;
+};
+
+std::optional<SavedOutcome> own(const std::optional<Outcome>& outcome);
+
+// Saves the fingerprints of a checkpoint's new callers, which must come grouped by event.
+class Newcomers {
+ public:
+  Newcomers(state::Batch& batch, bool free_form) : batch_(batch), free_form_(free_form) {}
+
+  void add(const Caller& caller, const Period::Record& record);
+  void flush();
+
+ private:
+  state::Batch& batch_;
+  bool free_form_;
+  uint64_t event_ = 0;
+  Position position_ = 0;
+  std::vector<Checksum> fingerprints_;
 };
 
 // Adds periods to their checkpoints' batches. It must be given each one, in order.
@@ -34,39 +51,35 @@ class Saver {
   // The gaps that the last checkpoint wrote. Past capacity, shed requests change every client's,
   // and reading each back from a busy disk would hold up the checkpoint until the log is full.
   EncodedGaps last_written_;
+  std::vector<const Period::Record*> records_;  // Kept for its memory.
+  BundleSaver bundles_;
 };
 
-// Copies the pages that a Saver has put in the batch.
+// Lists the pages that a Saver has put in the batch.
 void shelve(const state::Batch& batch, Shelf& shelf);
 void save_digest(Checksum digest, state::Batch& batch);
 // Erases the one key that Store::drop_event leaves.
 void unlist_event(uint64_t event, state::Store& store);
-// For each value that is copied from another store's tables for the event. Returns the fingerprints
-// of the callers that it lists, if any.
-std::vector<Checksum> enrol_copied(uint64_t event, state::Table table, ByteView value,
-                                   state::Store& store);
+// For each pair that is copied from another store's tables for the event, in order.
+void enrol_copied(uint64_t event, ByteView suffix, ByteView value, state::Store& store,
+                  Callers& callers, CallerFilter::Budget& budget);
 
-// Counter 0 finds a free-form key.
+// The counter is not 0.
 std::optional<SavedOutcome> load_outcome(const state::View& view, const Caller& caller,
                                          uint64_t counter);
-// Visits the results of every event, until told to stop.
+// Visits the results of every event, until told to stop. It is for states from before bundles.
 void scan_results(const state::View& view,
                   absl::FunctionRef<bool(uint64_t event, ByteView result)> visit);
 // For these two, an event that is still arriving may not count yet.
 bool has_saved(const state::View& view, uint64_t event);
 std::optional<uint64_t> first_saved_event(const state::View& view, uint64_t from);
-// The ID of the first outcome, if the key is a page's. `suffix` follows its event.
-std::optional<RequestId> first_id_in(ByteView suffix);
+// The outcomes that one of an event's stored pairs has, if any. `suffix` follows the event.
+std::vector<Streak> streaks_in(ByteView suffix, ByteView value);
 Seen load_seen(const state::View& view, const Caller& caller);
 Gaps load_gaps(const state::View& view, const Caller& caller);
-// Gives the fingerprints of the events' saved callers, one list at a time. The events ascend.
-void load_newcomers(const state::View& view, std::span<const uint64_t> events, ForEach for_each,
-                    absl::FunctionRef<void(uint64_t event, std::span<const Checksum>)> take);
-// Those of quirk::WholeClients.
-std::vector<Caller> load_whole_clients(const state::View& view, std::span<const uint64_t> events,
-                                       ForEach for_each);
-// The client that a key stands for, if any. `suffix` follows its event.
-std::optional<Uid> client_in(ByteView suffix);
+// Fills in all but the clients, for each of these events. They ascend.
+void load_callers(const state::View& view, std::span<const uint64_t> events, ForEach for_each,
+                  CallersByEvent& loaded, CallerFilter::Budget& budget);
 Checksum load_digest(const state::View& view);
 
 }  // namespace tessera::results

@@ -6,19 +6,19 @@
 
 #include <deque>
 
-#include "tessera/tickets/results/period.h"
+#include "tessera/tickets/results/bundles.h"
 
 namespace tessera::results {
 
 // One checkpoint's pages. Its thread fills it, and then the apply thread reads it.
 class Shelf {
  public:
-  explicit Shelf(std::shared_ptr<state::ChunkPool> pool) : arena_(std::move(pool)) {}
-
-  // One caller's pages come together. A free-form key's starts at 0.
+  // One caller's pages come together. A key's row starts at 0.
   void add(const Caller& caller, uint64_t first, ByteView page);
-  // Call it after the last add.
-  void index();
+  // One bundle's pages come together, and in order.
+  void add(const BundlePage& name, ByteView page);
+  // Call it after the last add, with the batch that the pages lie in. It keeps that one's memory.
+  void index(const state::Batch& batch);
 
   // It finds nothing of the event from now on. The apply thread may call it at any time.
   void drop_event(uint64_t event) { dropped_.insert(event); }
@@ -26,6 +26,9 @@ class Shelf {
   void prefetch(const Caller& caller) const;
   // The result lasts as long as the shelf.
   [[nodiscard]] std::optional<Outcome> find(const Caller& caller, uint64_t counter) const;
+  [[nodiscard]] std::optional<ByteView> find(const BundlePage& name) const;
+  // Bundles' pages count half. Their outcomes take twice the room, and apply itself must wait for
+  // one that comes from the disk.
   [[nodiscard]] size_t bytes() const { return bytes_; }
 
  private:
@@ -39,10 +42,12 @@ class Shelf {
     uint32_t end;
   };
 
-  state::Arena arena_;
+  std::shared_ptr<const state::Arena> arena_;
   std::vector<Page> pages_;
   std::vector<std::pair<Caller, Pages>> unindexed_;
   absl::flat_hash_map<Caller, Pages> callers_;
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint32_t> bundles_;  // Their first pages.
+  size_t bundle_bytes_ = 0;
   size_t bytes_ = 0;
   absl::flat_hash_set<uint64_t> dropped_;
 };
@@ -62,13 +67,12 @@ class Shelves {
   void drop_event(uint64_t event);
   // The result lasts until the next turn.
   [[nodiscard]] std::optional<Outcome> find(const Caller& caller, uint64_t counter) const;
+  [[nodiscard]] std::optional<ByteView> find(const BundlePage& name) const;
 
  private:
   size_t max_bytes_;
   size_t bytes_ = 0;
-  // Not the store's, or apply would get the fresh memory, whose first touch is slow.
-  std::shared_ptr<state::ChunkPool> pool_ = std::make_shared<state::ChunkPool>();
-  std::shared_ptr<Shelf> filling_ = std::make_shared<Shelf>(pool_);
+  std::shared_ptr<Shelf> filling_ = std::make_shared<Shelf>();
   std::deque<std::shared_ptr<Shelf>> shelves_;  // Newest first.
 };
 

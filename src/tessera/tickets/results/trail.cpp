@@ -6,6 +6,12 @@
 
 namespace tessera::results {
 
+Streak streak_of(const RequestId& id, const Outcome& outcome) {
+  PageWriter page;
+  page.add(outcome);
+  return {id, copy_of(page.bytes())};
+}
+
 void Trail::borrow(uint64_t event, std::shared_ptr<const Period> open) {
   open->list(event, records_);
   lenders_.push_back(std::move(open));
@@ -25,7 +31,7 @@ void Trail::gather() {
     list_frozen_(older);
     records_.insert(records_.begin(), older.begin(), older.end());
   }
-  // Periods list keys in a hash table's order, which would keep a simulated run from repeating.
+  // So that the cargo does not depend on the order in which periods list their keys.
   const auto counted = [](const Period::Named& named) { return named.id.counter != 0; };
   const auto keys = std::stable_partition(records_.begin(), records_.end(), counted);
   std::ranges::sort(keys, records_.end(), {}, &Period::Named::id);

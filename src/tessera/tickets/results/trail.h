@@ -12,6 +12,9 @@ struct Streak {
   Bytes page;
 };
 
+// A streak of one.
+Streak streak_of(const RequestId& id, const Outcome& outcome);
+
 struct EventStreak {
   uint64_t event = 0;
   Streak streak;

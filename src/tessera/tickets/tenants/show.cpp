@@ -91,6 +91,12 @@ std::optional<Round> Show::ship(inventory::CopyStage stage, api::Rate rate,
   return Round(id(), view, *update, stage, std::move(*trail), rate, complete);
 }
 
+// Group 0 stores its refusals for an event that it has not heard of, if the birthplace is closed.
+// Should that event arrive after all, its own bundles come under the same numbers.
+void Show::clear_for_copy() {
+  if (results_.has_bundles()) drop();
+}
+
 Chore Show::receive(const Item& item) {
   if (const auto* pair = std::get_if<Pair>(&item); pair != nullptr && seats_) {
     inventory::follow_copy(*seats_, pair->suffix, pair->value);

@@ -63,6 +63,8 @@ class Show {
   // As in Tenant.
   std::optional<Round> ship(inventory::CopyStage stage, api::Rate rate,
                             std::optional<Complete> complete);
+  // Comes before the first item of a copy.
+  void clear_for_copy();
   Chore receive(const Item& item);
   [[nodiscard]] Chore long_load() const;
   void stop_copying();

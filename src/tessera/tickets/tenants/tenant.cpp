@@ -73,6 +73,7 @@ Chore Tenant::receive(const Item& item, api::EventId& event) {
     if (next->archived) {
       archive(event);
     } else if (!named.dormant_) {
+      named.clear_for_copy();
       named.put_to_sleep();  // That is stored, so a move that fails finds it after a restart too.
     }
     return nullptr;
@@ -101,6 +102,7 @@ void Tenant::settle(Residence next) {
     drop_dates();
     own_.drop();
   }
+  if (new_copy) own_.clear_for_copy();
   if (was.stay != Stay::kFrozen && next.stay == Stay::kFrozen) {
     for (Show* show : shows()) {
       if (show->seats_) show->put_to_sleep();

@@ -16,7 +16,10 @@ class Tenants {
 
   // By whose rules they change: that of the entry being applied, or before any, the stored one.
   [[nodiscard]] uint8_t format() const { return lane_.format; }
-  void set_format(uint8_t format) { lane_.format = format; }
+  void set_format(uint8_t format) {
+    lane_.format = format;
+    lane_.recorder.set_format(format);
+  }
 
   // The event's tenant, which is a vacant one if the group knows nothing of it. It lasts at least
   // until the next `sweep`. A new one may wait for the disk.
@@ -51,6 +54,10 @@ class Tenants {
   // Optional, and changes nothing: these requests come next. In a large sale, announcing 16 to 64
   // at a time lets their cache misses overlap.
   void expect(std::span<const Request> requests);
+  // For threads that read ahead what the apply thread will need from the disk.
+  [[nodiscard]] std::shared_ptr<const results::PageFinder> page_finder() const {
+    return lane_.recorder.page_finder();
+  }
   // For a read, which changes no tenant.
   [[nodiscard]] const inventory::HoldCipher& cipher() const { return lane_.cipher; }
   [[nodiscard]] Bytes& answer_buffer() { return lane_.answer; }

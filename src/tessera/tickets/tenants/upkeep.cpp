@@ -26,6 +26,7 @@ void Tenants::expect(std::span<const Request> requests) {
   }
   for (const auto& [request, tenant] : expected_)
     tenant->show(request->scope).results_.prefetch_caller(*request);
+  lane_.recorder.prefetch_keys();
   api::Command command;
   for (const auto& [request, tenant] : expected_) {
     const Show& show = tenant->show(request->scope);
