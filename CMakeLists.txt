@@ -26,6 +26,7 @@ endif()
 
 include(cmake/Layers.cmake)
 include(cmake/Install.cmake)
+add_subdirectory(clients)
 include(cmake/Package.cmake)
 if(TESSERA_BUILD_TESTS)
   enable_testing()

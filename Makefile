@@ -17,7 +17,7 @@ compile = cmake --build $(BUILD) -j $(JOBS)
 build:
 	@scripts/install-packages packages/build.txt
 	$(call configure,$(if $(wildcard $(BUILD)/CMakeCache.txt),,-DTESSERA_BUILD_TESTS=OFF))
-	$(compile) --target tessera check_layers
+	$(compile) --target tessera typescript_client check_layers
 
 tests:
 	@scripts/install-packages packages/build.txt packages/test.txt

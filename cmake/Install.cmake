@@ -17,9 +17,9 @@ foreach(page IN LISTS pages)
 endforeach()
 install(DIRECTORY docs/ TYPE DOC COMPONENT program PATTERN *.md EXCLUDE)
 install(FILES openapi.yaml DESTINATION ${CMAKE_INSTALL_DATADIR}/tessera COMPONENT program)
-install(DIRECTORY clients examples packaging/kubernetes packaging/prometheus workloads
+install(DIRECTORY examples packaging/kubernetes packaging/prometheus workloads
         DESTINATION ${CMAKE_INSTALL_DATADIR}/tessera USE_SOURCE_PERMISSIONS COMPONENT program
-        REGEX "/(generate|dist|build|__pycache__|\\.gitignore|[^/]*\\.egg-info)$" EXCLUDE)
+        PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system COMPONENT program)
 install(FILES packaging/60-tessera.conf DESTINATION lib/sysctl.d COMPONENT program)
 install(FILES packaging/60-tessera.rules DESTINATION lib/udev/rules.d COMPONENT program)

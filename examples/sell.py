@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Holds and buys the best two seats of an event. Usage: sell.py EVENT
 
-Needs TESSERA_URL, TESSERA_SALE_TOKEN and the client: pip install clients/python
+Needs TESSERA_URL, TESSERA_SALE_TOKEN and the client: see docs/web-clients.md.
 """
 
 import os

@@ -1,6 +1,6 @@
 // Holds and buys the best two seats of an event. Needs TESSERA_URL and TESSERA_SALE_TOKEN.
 //
-//   npm install "$(npm pack --silent PATH/TO/clients/typescript)"
+//   npm install "$(npm pack --silent /usr/share/tessera/clients/typescript)"
 //   tsc --strict --target es2022 --module commonjs sell.ts && node sell.js EVENT
 import {Client, NotDone, Unknown} from 'tessera-client';
 

@@ -2,8 +2,8 @@
 """Keeps a copy of all orders in PostgreSQL. Usage: warehouse.py CONSUMER DATABASE_URL
 
 Run `tessera feed add CONSUMER` first. Needs TESSERA_URL (gateways, parted by spaces),
-TESSERA_OPERATOR_TOKEN (with the scopes feed and read), psycopg2 and the client:
-pip install clients/python
+TESSERA_OPERATOR_TOKEN (with the scopes feed and read), psycopg2 and the client: see
+docs/web-clients.md.
 
 It keeps nothing itself, so it can be killed and started again at any moment.
 """

@@ -104,7 +104,7 @@ class Api(ClusterTest):
         now = client.getAvailability(f"{kind} again")
         self.assertEqual((now["sale"], now["terms"]["max_per_buyer"], now["total"]["blocked"]),
                          ("open", 4, 2))
-        self.assertEqual(client.cancelEvent(event)["places"], 0)
+        self.assertEqual(client.cancelEvent(event, event=event)["places"], 0)
         self.assertEqual(client.attempt("resumeSale", event)["code"], "cancelled")
         self.assertEqual(len(client.getCluster()["groups"]), 1)
         self.assertIn("# TYPE", client.getMetrics()["text"])
@@ -138,9 +138,29 @@ class Api(ClusterTest):
             for form in body.get("content", {}).values():
                 schema = contract.follow(form["schema"])
                 needed += ["csv"] if schema.get("type") == "string" else schema.get("required", [])
+            if path.endswith(("/refund", "/release", "/open")):
+                needed.append("seats")
             got = client.attempt(operation["operationId"], *re.findall(r"\{\w+\}", path),
                                  **dict.fromkeys(needed, ""))
             self.assertNotIn(got.get("code"), ("no_such_path", "wrong_method", "no_answer"), path)
+
+    @for_each_kind
+    def test_no_slip_takes_everything(self, kind: str) -> None:
+        client, event = self.client(kind), self.create().split("/")[-1]
+        client.purchaseHold(event, client.createHold(event, buyer=1, seats=seats(1, 2))["hold"])
+        hold = client.createHold(event, buyer=1, seats=seats(3))["hold"]
+        client.blockSeats(event, seats=seats(4))
+        client.setAside(event, "press", seats=seats(5))
+        before = client.getSeatMap(event)["cursor"]
+        for operation, *places in [("refundOrder", "ord_1"), ("releaseHold", hold),
+                                   ("openChannel", "press"), ("unblockSeats",), ("blockSeats",)]:
+            for fields in {}, {"seats": seats()}:
+                got = client.attempt(operation, event, *places, **fields)
+                self.assertEqual(got["outcome"], "not_done", (operation, fields))
+        client.attempt("changeOrder", event, "ord_1", give_up={})
+        self.assertEqual(client.attempt("archiveEvent", event)["outcome"], "not_done")
+        self.assertEqual(client.attempt("cancelEvent", event, event="")["outcome"], "not_done")
+        self.assertEqual(client.getSeatMap(event)["cursor"], before)
 
     @for_each_kind
     def test_large_numbers_stay_exact(self, kind: str) -> None:
@@ -193,11 +213,11 @@ class Api(ClusterTest):
         do("setAside", "club", areas=[{"section": "Stalls", "row": "B"}], standing=[floor(10)])
         second = sell(channel="club")
         do("blockSeats", areas=[{"section": "Stalls"}], pools=["Floor"])
-        do("refundOrder", first)
+        do("refundOrder", first, all=True)
         do("unblockSeats", areas=[{"section": "Stalls"}], pools=["Floor"])
         do("amendEvent", prices=[{"tier": "full", "price": 1}])
-        do("refundOrder", second)
-        do("openChannel", "club")
+        do("refundOrder", second, all=True)
+        do("openChannel", "club", all=True)
         client.send(("next", [], {}), ("close", [], {}))
         self.assertEqual(client.receive(), [{"outcome": "done"}] * 2)
 

@@ -1,8 +1,9 @@
-"""Packs both clients, installs them outside the checkout, and runs programs/ on them."""
+"""Installs both clients outside the checkout, as the package ships them, and runs programs/."""
 
 import atexit
 import functools
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -15,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ.get("TESSERA_BIN", ROOT / "build/bin")).resolve().parent
 KINDS = "node", "threads", "asyncio"
 
 
@@ -29,13 +31,14 @@ def shop() -> Path:
     """Someone else's project, with the programs, the examples and both packages."""
     folder = Path(tempfile.mkdtemp(prefix="tessera-shop-"))
     atexit.register(shutil.rmtree, folder)
-    leavings = shutil.ignore_patterns("dist", "build", "*.egg-info")
-    source = shutil.copytree(ROOT / "clients", folder / "source", ignore=leavings)
+    run(folder, "cmake", "--install", BUILD / "clients", "--prefix", "prefix")
+    source = folder / "prefix/share/tessera/clients"
     npm = "npm", "--offline", "--no-audit", "--no-update-notifier", f"--cache={folder}/npm"
     pip = sys.executable, "-m", "pip", "--no-cache-dir", "--disable-pip-version-check"
+    assert "scripts" not in json.loads((source / "typescript/package.json").read_text())
     run(folder, *npm, "pack", source / "typescript")
     run(folder, *pip, "wheel", "--no-index", "--no-build-isolation", source / "python")
-    shutil.rmtree(source)
+    shutil.rmtree(folder / "prefix")
 
     (folder / "package.json").write_text("{}")
     run(folder, *npm, "install", *folder.glob("*.tgz"))
@@ -43,8 +46,8 @@ def shop() -> Path:
     run(folder, *pip, "--python", "venv", "install", "--no-index", *folder.glob("*.whl"))
     for programs in ROOT / "tests/clients/programs", ROOT / "examples":
         shutil.copytree(programs, folder, dirs_exist_ok=True)
-    run(folder, "tsc", "--strict", "--target", "es2022", "--module", "commonjs",
-        *folder.glob("*.ts"))
+    run(folder, "tsc", "--strict", "--skipDefaultLibCheck", "--target", "es2022",
+        "--module", "commonjs", *folder.glob("*.ts"))
     return folder
 
 

@@ -26,6 +26,8 @@ REUSED = problem(422, "id_reused", position="7")
 ARCHIVED = problem(410, "event_archived", "unknown", position="7")
 NO_TOKEN = problem(401, "unauthorized", whole=True)
 NO_BATCHES = problem(404, "no_such_path", whole=True)
+NO_PLACE = problem(429, "too_many_connections", "unknown")
+DAMAGED = problem(429, "payload_damaged")
 
 
 class Scripted(ThreadingHTTPServer):
@@ -115,6 +117,8 @@ class Outcomes(unittest.TestCase):
             ([SHED | {"outcome": "unknown"}] * 3, "mine", "unknown", "nnn"),
             ([NO_TOKEN], None, "not_done", "y"),
             ([NO_TOKEN], "mine", "unknown", "n"),
+            ([NO_PLACE] * 3, None, "not_done", "yyy"),
+            ([NO_PLACE] * 3, "mine", "unknown", "nnn"),
             ([NO_EVENT], "mine", "not_done", "n"),
             ([REUSED], None, "unknown", "y"),
             ([REUSED], "mine", "not_done", "n"),
@@ -138,13 +142,39 @@ class Outcomes(unittest.TestCase):
             # Archiving has no key, so no refusal speaks for an earlier try.
             gateway.steps = ["hang up", problem(409, "holds_live", position="7")]
             self.assertEqual(client.attempt("archiveEvent", "gala")["outcome"], "unknown")
+            # It may also be a repeat, which only a gateway that has read it can rule out.
+            for step, outcome in [(NO_TOKEN, "unknown"), (SHED | {"whole": True}, "unknown"),
+                                  (problem(409, "holds_live", position="7"), "not_done")]:
+                gateway.steps = [step]
+                self.assertEqual(client.attempt("archiveEvent", "gala")["outcome"], outcome)
+
+    @for_each_kind
+    def test_a_damaged_payload_is_not_asked_for_again(self, kind: str) -> None:
+        with scripted() as gateway, start(kind, gateways=gateway.url, token="t") as client:
+            for step in DAMAGED, DAMAGED | {"status": 500}:
+                gateway.steps, gateway.batches = [step, DONE], []
+                got = client.attempt("getOrder", "gala", "ord_1")
+                self.assertEqual((got.get("code"), len(gateway.items)), ("payload_damaged", 1))
+
+    @for_each_kind
+    def test_no_call_takes_all_places_unless_it_says_so(self, kind: str) -> None:
+        vague: list[dict[str, Any]] = [{}, {"all": False}, {"payload": "x"},
+                                       {"all": True, "seats": []}]
+        with scripted(DONE) as gateway, start(kind, gateways=gateway.url, token="t") as client:
+            for operation in "refundOrder", "releaseHold", "openChannel":
+                gateway.batches = []
+                for fields in vague:
+                    got = client.attempt(operation, "gala", "x", **fields)
+                    self.assertEqual((got["outcome"], got.get("code")), ("not_done", "invalid"))
+                client.attempt(operation, "gala", "x", all=True)
+                self.assertEqual([item["body"] for item in gateway.items], [{}])
 
     @for_each_kind
     def test_overload_is_not_carried_to_every_gateway_but_a_new_token_is(self, kind: str) -> None:
         with scripted() as gateway:
             urls = [f"{gateway.url}/{prefix}" for prefix in "abcde"]
             with start(kind, gateways=urls, token="t", overload_retries=0) as client:
-                for step, tries in (SHED | {"whole": True}, 2), (NO_TOKEN, 5):
+                for step, tries in (SHED | {"whole": True}, 2), (NO_PLACE, 2), (NO_TOKEN, 5):
                     gateway.steps, gateway.batches = [step], []
                     self.assertEqual(client.attempt("pauseSale", "gala")["outcome"], "not_done")
                     self.assertEqual(len(gateway.items), tries)
@@ -227,7 +257,7 @@ class Outcomes(unittest.TestCase):
 
                 served()
                 self.assertEqual(served(), [["0", "2"], ["1", "3"]])
-                for fault in "hang up", NO_BATCHES:
+                for fault in "hang up", NO_BATCHES, NO_PLACE:
                     odd.steps = [fault, DONE]
                     self.assertEqual(served()[0][:3], ["0", "1", "2"])
                     while served() != [["0", "2"], ["1", "3"]]:

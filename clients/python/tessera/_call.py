@@ -15,6 +15,8 @@ LONGEST_PAUSE_S = 1
 
 def is_passing(problem: Trouble) -> bool:
     """Whether waiting may mend it."""
+    if problem["code"] == "payload_damaged":  # It has the status of overload, but lasts.
+        return False
     status = problem.get("status")
     return status is None or status in (408, 429) or status >= 500
 
@@ -50,8 +52,8 @@ class Call:
         self.waiter = waiter
         self.size = OVERHEAD_BYTES + len(request.target) + len(request.body)
         self.deadline = monotonic() + timeout
-        # The caller's key may have been tried before this call.
-        self._inherited = request.key is not None
+        # The caller's key may have been tried before this call. So may a write that takes no key.
+        self._inherited = request.key is not None or not request.route.keyed
 
     def is_first(self) -> bool:
         """Whether it is certain that no try has taken effect."""
@@ -87,11 +89,13 @@ class Call:
 
     def wants_retry(self, overload_retries: int) -> bool:
         """Overload must end when its cause does, so a call that is shed soon gives up."""
+        if not is_passing(self._problem):
+            return False
         must_settle = self._in_doubt and self.request.key is None
-        if self._problem.get("status") == 429 and not must_settle:
-            self._sheds += 1
-            return self._sheds <= overload_retries
-        return is_passing(self._problem)
+        if self._problem.get("status") != 429 or must_settle:
+            return True
+        self._sheds += 1
+        return self._sheds <= overload_retries
 
     def may_go_elsewhere(self, gateways: int) -> bool:
         """If two gateways are overloaded, all may be, and asking each would multiply their load."""

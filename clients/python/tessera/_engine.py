@@ -25,6 +25,8 @@ GAP_S = 0.0005
 # A gateway answers within 5 s, if only to say that the group has not.
 SILENCE_S = 6
 SWEEP_S = 0.025
+# A gateway says these before a request has run, and another gateway may take it.
+TURNED_AWAY = "unauthorized", "too_many_connections"
 FULL = {"code": "overloaded", "title": "This client has too many calls open"}
 
 
@@ -185,18 +187,16 @@ class Engine:
         try:
             async with gateway.send(exchange) as response:
                 if response.status != 200:
-                    # None ran. The gateway may be full, be of an older release, or lack the token.
+                    # None ran. The gateway may be full, or lack the token.
                     problem = await response.problem()
-                    gateway.fail(problem["code"])
                     for call in calls.values():
-                        call.missed(problem, response.status >= 500)
-                        self._retry(call, response.number("retry-after"), elsewhere=True)
+                        self._turn_away(gateway, call, problem, response.number("retry-after"))
                     return
                 gateway.failed_at = 0
                 async for lines in response.lines():
                     for line in json.loads(b"[%b]" % b",".join(lines)):
-                        self._answer(calls[line["item"]], line["status"] < 300, line["body"],
-                                     line.get("group"), line.get("retry_after"))
+                        self._answer(gateway, calls[line["item"]], line["status"] < 300,
+                                     line["body"], line.get("group"), line.get("retry_after"))
                         del calls[line["item"]]
             if calls:
                 raise EOFError("the answer to a batch ended early")
@@ -229,29 +229,34 @@ class Engine:
                 done = response.status < 300
                 read: Any = bytes.decode if "text/plain; version=" in response.type else json.loads
                 answer = read(await response.body()) if done else await response.problem()
-            if response.status == 401:
-                gateway.fail(answer["code"])
-                call.missed(answer, False)
-                return self._retry(call, elsewhere=True)
             gateway.failed_at = 0
-            self._answer(call, done, answer, response.number("tessera-group"),
+            self._answer(gateway, call, done, answer, response.number("tessera-group"),
                          response.number("retry-after"))
         except BROKEN as error:
             self._lose([call], gateway.fail(error))
         finally:
             gateway.busy -= 1
 
-    def _answer(self, call: Call, done: bool, body: Any, group: int | None,
+    def _answer(self, gateway: Gateway, call: Call, done: bool, body: Any, group: int | None,
                 retry_after: int | None) -> None:
         if group is not None and call.request.home:
             if len(self._groups) >= MAX_EVENTS:
                 self._groups.clear()
             self._groups[call.request.home] = group
-        if not done:
+        if done:
+            if self._end(call):
+                call.waiter.set_result(body)
+        elif body["code"] in TURNED_AWAY:
+            self._turn_away(gateway, call, body, retry_after)
+        else:
             call.refused(body)
             self._retry(call, retry_after)
-        elif self._end(call):
-            call.waiter.set_result(body)
+
+    def _turn_away(self, gateway: Gateway, call: Call, problem: Trouble,
+                   retry_after: int | None) -> None:
+        gateway.fail(problem["code"])
+        call.missed(problem, problem["status"] >= 500)
+        self._retry(call, retry_after, elsewhere=True)
 
     def _lose(self, calls: Iterable[Call], problem: Trouble) -> None:
         for call in calls:

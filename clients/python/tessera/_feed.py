@@ -18,7 +18,7 @@ from ._seat_map import LiveMap, advance
 # A gateway writes to a quiet stream every 5 s, but may wait as long again for a silent group.
 SILENCE_S = 12
 STREAM = Route("follow_changes", "GET", ["/v1/events/", "/changes/stream"], ["after"], body="",
-               keyed=False, batched=False)
+               parts=[], keyed=False, batched=False)
 
 
 class Follower(api.Operations, Awaiting):

@@ -14,8 +14,7 @@ T = TypeVar("T")
 T_co = TypeVar("T_co", covariant=True)
 P = ParamSpec("P")
 
-# A field that was not given. None is sent and refused, so that it cannot turn a partial refund
-# into a whole one.
+# A field that was not given. None is sent and refused, since it is more often a slip.
 ABSENT: Any = ...
 MAX_KEY_BYTES = 255
 # The gateway refuses larger JSON numbers, and takes IDs as strings.
@@ -33,6 +32,7 @@ class Route:
     path: list[str]  # The pieces between the parameters.
     query: list[str]
     body: str  # The type of its content, or empty.
+    parts: list[str]  # If there are any, a call needs one of these fields, or else `all`.
     keyed: bool
     batched: bool
 
@@ -96,6 +96,9 @@ class Request(Generic[T]):
                     self._ask(f"price.{tier}", price)
             else:
                 self._ask(name, value)
+        parts = self.route.parts
+        if parts and (body.pop("all", False) is True) != body.keys().isdisjoint(parts):
+            raise ValueError(f"either give {' or '.join(parts)}, or all=True for every place")
         if is_json:
             self.body = to_json(body).encode()
 

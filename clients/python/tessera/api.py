@@ -45,7 +45,7 @@ Problem = TypedDict("Problem", {
         "dates_live", "other_buyer", "cancelled", "unknown_consumer", "feed_unread",
         "invalid_manifest", "unauthorized", "no_such_path", "wrong_method", "malformed_http",
         "head_too_large", "body_too_large", "too_slow", "too_many_connections", "overloaded",
-        "length_required", "timed_out", "internal_error"],
+        "payload_damaged", "length_required", "timed_out", "internal_error"],
     # After `unknown`, retry with the same key to find out
     "outcome": Literal["not_done", "unknown"],
     "event": NotRequired[EventId],
@@ -348,6 +348,8 @@ ManifestPoolsItem = TypedDict("ManifestPoolsItem", {
     "name": str,
     "tier": str,
     "capacity": int,
+    # It is no total, though it has the name and the size of a section
+    "more": NotRequired[bool],
 })
 SeatRunsRunsItem = TypedDict("SeatRunsRunsItem", {
     "first": int,
@@ -676,6 +678,8 @@ Replica = TypedDict("Replica", {
     "address": str,
     "role": Literal["leader", "follower", "candidate", "learner", "down"],
     "ready": NotRequired[bool],
+    # What is wrong with its disk, state, key or clocks
+    "problem": NotRequired[str],
     "term": NotRequired[int],
     "applied": NotRequired[int],
     # The counters start again when this changes
@@ -710,107 +714,110 @@ GetHealthAnswer = TypedDict("GetHealthAnswer", {
 })
 
 _create_hold = Route(name='create_hold', method='POST', path=['/v1/events/', '/holds'], query=[],
-    body='application/json', keyed=True, batched=True)
+    body='application/json', parts=[], keyed=True, batched=True)
 _hold_package = Route(name='hold_package', method='POST', path=['/v1/events/', '/packages'],
-    query=[], body='application/json', keyed=True, batched=True)
+    query=[], body='application/json', parts=[], keyed=True, batched=True)
 _get_hold = Route(name='get_hold', method='GET', path=['/v1/events/', '/holds/', ''], query=[],
-    body='', keyed=False, batched=True)
+    body='', parts=[], keyed=False, batched=True)
 _extend_hold = Route(name='extend_hold', method='POST', path=['/v1/events/', '/holds/', '/extend'],
-    query=[], body='application/json', keyed=True, batched=True)
+    query=[], body='application/json', parts=[], keyed=True, batched=True)
 _release_hold = Route(name='release_hold', method='POST', path=['/v1/events/', '/holds/',
-    '/release'], query=[], body='application/json', keyed=True, batched=True)
+    '/release'], query=[], body='application/json', parts=['seats', 'standing'], keyed=True,
+    batched=True)
 _purchase_hold = Route(name='purchase_hold', method='POST', path=['/v1/events/', '/holds/',
-    '/purchase'], query=[], body='application/json', keyed=True, batched=True)
+    '/purchase'], query=[], body='application/json', parts=[], keyed=True, batched=True)
 _refund_order = Route(name='refund_order', method='POST', path=['/v1/events/', '/orders/',
-    '/refund'], query=[], body='application/json', keyed=True, batched=True)
+    '/refund'], query=[], body='application/json', parts=['seats', 'standing'], keyed=True,
+    batched=True)
 _change_order = Route(name='change_order', method='POST', path=['/v1/events/', '/orders/',
-    '/change'], query=[], body='application/json', keyed=True, batched=True)
+    '/change'], query=[], body='application/json', parts=[], keyed=True, batched=True)
 _get_order = Route(name='get_order', method='GET', path=['/v1/events/', '/orders/', ''], query=[],
-    body='', keyed=False, batched=True)
+    body='', parts=[], keyed=False, batched=True)
 _find_order = Route(name='find_order', method='GET', path=['/v1/events/', '/references/', ''],
-    query=[], body='', keyed=False, batched=True)
+    query=[], body='', parts=[], keyed=False, batched=True)
 _find_order_by_query = Route(name='find_order_by_query', method='GET', path=['/v1/events/',
-    '/references'], query=['reference'], body='', keyed=False, batched=True)
+    '/references'], query=['reference'], body='', parts=[], keyed=False, batched=True)
 _get_buyer = Route(name='get_buyer', method='GET', path=['/v1/events/', '/buyers/', ''], query=[],
-    body='', keyed=False, batched=True)
+    body='', parts=[], keyed=False, batched=True)
 _get_availability = Route(name='get_availability', method='GET', path=['/v1/events/', ''], query=[],
-    body='', keyed=False, batched=True)
+    body='', parts=[], keyed=False, batched=True)
 _get_manifest = Route(name='get_manifest', method='GET', path=['/v1/events/', '/manifest'],
-    query=[], body='', keyed=False, batched=False)
+    query=[], body='', parts=[], keyed=False, batched=False)
 _get_seat_map = Route(name='get_seat_map', method='GET', path=['/v1/events/', '/seat-map'],
-    query=['channel'], body='', keyed=False, batched=False)
+    query=['channel'], body='', parts=[], keyed=False, batched=False)
 _list_changes = Route(name='list_changes', method='GET', path=['/v1/events/', '/changes'],
-    query=['after', 'limit'], body='', keyed=False, batched=False)
+    query=['after', 'limit'], body='', parts=[], keyed=False, batched=False)
 _get_public_seat_map = Route(name='get_public_seat_map', method='GET', path=['/v1/public/',
-    '/seat-map'], query=['after'], body='', keyed=False, batched=False)
+    '/seat-map'], query=['after'], body='', parts=[], keyed=False, batched=False)
 _list_events = Route(name='list_events', method='GET', path=['/v1/events'], query=['after',
-    'limit'], body='', keyed=False, batched=False)
+    'limit'], body='', parts=[], keyed=False, batched=False)
 _create_event = Route(name='create_event', method='POST', path=['/v1/events'], query=[],
-    body='application/json', keyed=True, batched=True)
+    body='application/json', parts=[], keyed=True, batched=True)
 _create_event_dry_run = Route(name='create_event_dry_run', method='POST',
-    path=['/v1/events?dry_run=true'], query=[], body='application/json', keyed=True, batched=True)
+    path=['/v1/events?dry_run=true'], query=[], body='application/json', parts=[], keyed=True,
+    batched=True)
 _create_series = Route(name='create_series', method='POST', path=['/v1/series'], query=[],
-    body='application/json', keyed=True, batched=True)
+    body='application/json', parts=[], keyed=True, batched=True)
 _import_event = Route(name='import_event', method='POST', path=['/v1/imports'], query=['name',
     'expected_demand', 'group', 'series', 'max_per_buyer', 'hold_ms', 'max_hold_ms', 'opens_at',
-    'closes_at', 'default_price', 'decimals', 'encoding', 'prices'], body='text/csv', keyed=True,
-    batched=False)
+    'closes_at', 'default_price', 'decimals', 'encoding', 'prices'], body='text/csv', parts=[],
+    keyed=True, batched=False)
 _import_event_dry_run = Route(name='import_event_dry_run', method='POST',
     path=['/v1/imports?dry_run=true'], query=['name', 'expected_demand', 'group', 'series',
     'max_per_buyer', 'hold_ms', 'max_hold_ms', 'opens_at', 'closes_at', 'default_price', 'decimals',
-    'encoding', 'prices'], body='text/csv', keyed=True, batched=False)
+    'encoding', 'prices'], body='text/csv', parts=[], keyed=True, batched=False)
 _amend_event = Route(name='amend_event', method='POST', path=['/v1/events/', '/amend'], query=[],
-    body='application/json', keyed=True, batched=True)
+    body='application/json', parts=[], keyed=True, batched=True)
 _rename_event = Route(name='rename_event', method='POST', path=['/v1/events/', '/rename'], query=[],
-    body='application/json', keyed=True, batched=True)
+    body='application/json', parts=[], keyed=True, batched=True)
 _add_seats = Route(name='add_seats', method='POST', path=['/v1/events/', '/seats'],
-    query=['only_new', 'confirm'], body='application/json', keyed=True, batched=True)
+    query=['only_new', 'confirm'], body='application/json', parts=[], keyed=True, batched=True)
 _add_seats_dry_run = Route(name='add_seats_dry_run', method='POST', path=['/v1/events/',
-    '/seats?dry_run=true'], query=['only_new', 'confirm'], body='application/json', keyed=True,
-    batched=True)
+    '/seats?dry_run=true'], query=['only_new', 'confirm'], body='application/json', parts=[],
+    keyed=True, batched=True)
 _import_seats = Route(name='import_seats', method='POST', path=['/v1/events/', '/imports'],
-    query=['only_new', 'confirm', 'default_price', 'encoding', 'prices'], body='text/csv',
+    query=['only_new', 'confirm', 'default_price', 'encoding', 'prices'], body='text/csv', parts=[],
     keyed=True, batched=False)
 _import_seats_dry_run = Route(name='import_seats_dry_run', method='POST', path=['/v1/events/',
     '/imports?dry_run=true'], query=['only_new', 'confirm', 'default_price', 'encoding', 'prices'],
-    body='text/csv', keyed=True, batched=False)
+    body='text/csv', parts=[], keyed=True, batched=False)
 _set_aside = Route(name='set_aside', method='POST', path=['/v1/events/', '/channels/', ''],
-    query=[], body='application/json', keyed=True, batched=True)
+    query=[], body='application/json', parts=[], keyed=True, batched=True)
 _open_channel = Route(name='open_channel', method='POST', path=['/v1/events/', '/channels/',
-    '/open'], query=[], body='application/json', keyed=True, batched=True)
+    '/open'], query=[], body='application/json', parts=['seats', 'areas'], keyed=True, batched=True)
 _erase_payload = Route(name='erase_payload', method='POST', path=['/v1/events/', '/orders/',
-    '/erase-payload'], query=[], body='application/json', keyed=True, batched=True)
+    '/erase-payload'], query=[], body='application/json', parts=[], keyed=True, batched=True)
 _block_seats = Route(name='block_seats', method='POST', path=['/v1/events/', '/block'], query=[],
-    body='application/json', keyed=True, batched=True)
+    body='application/json', parts=[], keyed=True, batched=True)
 _unblock_seats = Route(name='unblock_seats', method='POST', path=['/v1/events/', '/unblock'],
-    query=[], body='application/json', keyed=True, batched=True)
+    query=[], body='application/json', parts=[], keyed=True, batched=True)
 _list_blocks = Route(name='list_blocks', method='GET', path=['/v1/events/', '/blocks'],
-    query=['after'], body='', keyed=False, batched=False)
+    query=['after'], body='', parts=[], keyed=False, batched=False)
 _pause_sale = Route(name='pause_sale', method='POST', path=['/v1/events/', '/pause'], query=[],
-    body='application/json', keyed=True, batched=True)
+    body='application/json', parts=[], keyed=True, batched=True)
 _resume_sale = Route(name='resume_sale', method='POST', path=['/v1/events/', '/resume'], query=[],
-    body='application/json', keyed=True, batched=True)
+    body='application/json', parts=[], keyed=True, batched=True)
 _cancel_event = Route(name='cancel_event', method='POST', path=['/v1/events/', '/cancel'], query=[],
-    body='application/json', keyed=True, batched=True)
+    body='application/json', parts=[], keyed=True, batched=True)
 _archive_event = Route(name='archive_event', method='POST', path=['/v1/events/', '/archive'],
-    query=[], body='application/json', keyed=False, batched=True)
+    query=[], body='application/json', parts=[], keyed=False, batched=True)
 _export_orders = Route(name='export_orders', method='GET', path=['/v1/events/', '/orders'],
-    query=['after', 'limit', 'payloads', 'seen'], body='', keyed=False, batched=False)
+    query=['after', 'limit', 'payloads', 'seen'], body='', parts=[], keyed=False, batched=False)
 _list_consumers = Route(name='list_consumers', method='GET', path=['/v1/consumers'], query=[],
-    body='', keyed=False, batched=False)
+    body='', parts=[], keyed=False, batched=False)
 _add_consumer = Route(name='add_consumer', method='POST', path=['/v1/consumers/', ''], query=[],
-    body='application/json', keyed=True, batched=True)
+    body='application/json', parts=[], keyed=True, batched=True)
 _drop_consumer = Route(name='drop_consumer', method='POST', path=['/v1/consumers/', '/drop'],
-    query=[], body='application/json', keyed=True, batched=True)
+    query=[], body='application/json', parts=[], keyed=True, batched=True)
 _read_feed = Route(name='read_feed', method='GET', path=['/v1/consumers/', '/feed'],
-    query=['limit'], body='', keyed=False, batched=False)
+    query=['limit'], body='', parts=[], keyed=False, batched=False)
 _acknowledge_feed = Route(name='acknowledge_feed', method='POST', path=['/v1/consumers/',
-    '/acknowledge'], query=[], body='application/json', keyed=False, batched=True)
+    '/acknowledge'], query=[], body='application/json', parts=[], keyed=False, batched=True)
 _get_cluster = Route(name='get_cluster', method='GET', path=['/v1/cluster'], query=[], body='',
-    keyed=False, batched=False)
+    parts=[], keyed=False, batched=False)
 _get_metrics = Route(name='get_metrics', method='GET', path=['/metrics'], query=[], body='',
-    keyed=False, batched=False)
-_get_health = Route(name='get_health', method='GET', path=['/healthz'], query=[], body='',
+    parts=[], keyed=False, batched=False)
+_get_health = Route(name='get_health', method='GET', path=['/healthz'], query=[], body='', parts=[],
     keyed=False, batched=False)
 
 
@@ -860,12 +867,12 @@ class Operations:
     @operation
     def release_hold(
         self, event: str, hold: HoldId, *, seats: SeatLabels = ABSENT, standing: StandingCount =
-        ABSENT, payload: Payload = ABSENT, payload_base64: PayloadBase64 = ABSENT, key: str | None =
-        None, timeout: float | None = None
+        ABSENT, payload: Payload = ABSENT, payload_base64: PayloadBase64 = ABSENT, all: bool =
+        ABSENT, key: str | None = None, timeout: float | None = None
     ) -> Request[Answer]:
         """Release a hold, whole or in part."""
         return Request(_release_hold, [event, hold], {"seats": seats, "standing": standing,
-            "payload": payload, "payload_base64": payload_base64}, timeout, key)
+            "payload": payload, "payload_base64": payload_base64, "all": all}, timeout, key)
 
     @operation
     def purchase_hold(
@@ -881,12 +888,13 @@ class Operations:
     def refund_order(
         self, event: str, order: OrderId, *, seats: SeatLabels = ABSENT, standing: StandingCount =
         ABSENT, channel: str = ABSENT, payload: Payload = ABSENT, payload_base64: PayloadBase64 =
-        ABSENT, key: str | None = None, timeout: float | None = None
+        ABSENT, all: bool = ABSENT, key: str | None = None, timeout: float | None = None
     ) -> Request[RefundOrderAnswer]:
         """Refund an order, whole or in part. A repeat frees nothing more. So `standing.count` is
         the total to have been refunded, earlier refunds included."""
         return Request(_refund_order, [event, order], {"seats": seats, "standing": standing,
-            "channel": channel, "payload": payload, "payload_base64": payload_base64}, timeout, key)
+            "channel": channel, "payload": payload, "payload_base64": payload_base64, "all": all},
+            timeout, key)
 
     @operation
     def change_order(
@@ -1131,13 +1139,13 @@ class Operations:
     @operation
     def open_channel(
         self, event: str, channel: str, *, seats: SeatLabels = ABSENT, areas: Areas = ABSENT,
-        payload: Payload = ABSENT, payload_base64: PayloadBase64 = ABSENT, key: str | None = None,
-        timeout: float | None = None
+        payload: Payload = ABSENT, payload_base64: PayloadBase64 = ABSENT, all: bool = ABSENT, key:
+        str | None = None, timeout: float | None = None
     ) -> Request[CoveredAnswer]:
         """Give a channel's places to the general sale. Without `seats` and `areas` it gives all of
         them, and the channel ends."""
         return Request(_open_channel, [event, channel], {"seats": seats, "areas": areas, "payload":
-            payload, "payload_base64": payload_base64}, timeout, key)
+            payload, "payload_base64": payload_base64, "all": all}, timeout, key)
 
     @operation
     def erase_payload(
@@ -1197,13 +1205,13 @@ class Operations:
 
     @operation
     def cancel_event(
-        self, event: str, *, payload: Payload = ABSENT, payload_base64: PayloadBase64 = ABSENT, key:
-        str | None = None, timeout: float | None = None
+        self, event: str, *, event_: EventId, payload: Payload = ABSENT, payload_base64:
+        PayloadBase64 = ABSENT, key: str | None = None, timeout: float | None = None
     ) -> Request[CancelEventAnswer]:
         """End the sale for good, release every hold and refund every order. The answer sums up what
         this call refunded. A series is cancelled date by date."""
-        return Request(_cancel_event, [event], {"payload": payload, "payload_base64":
-            payload_base64}, timeout, key)
+        return Request(_cancel_event, [event], {"event": event_, "payload": payload,
+            "payload_base64": payload_base64}, timeout, key)
 
     @operation
     def archive_event(

@@ -40,8 +40,8 @@ export interface Problem {
     "payloads_unseen" | "not_in_series" | "over_series_limit" | "other_venue" | "dates_live" |
     "other_buyer" | "cancelled" | "unknown_consumer" | "feed_unread" | "invalid_manifest" |
     "unauthorized" | "no_such_path" | "wrong_method" | "malformed_http" | "head_too_large" |
-    "body_too_large" | "too_slow" | "too_many_connections" | "overloaded" | "length_required" |
-    "timed_out" | "internal_error";
+    "body_too_large" | "too_slow" | "too_many_connections" | "overloaded" | "payload_damaged" |
+    "length_required" | "timed_out" | "internal_error";
   /** After `unknown`, retry with the same key to find out */
   outcome: "not_done" | "unknown";
   event?: EventId;
@@ -344,6 +344,8 @@ export interface ManifestPoolsItem {
   name: string;
   tier: string;
   capacity: number;
+  /** It is no total, though it has the name and the size of a section */
+  more?: boolean;
 }
 export interface SeatRunsRunsItem {
   first: number;
@@ -673,6 +675,8 @@ export interface Replica {
   address: string;
   role: "leader" | "follower" | "candidate" | "learner" | "down";
   ready?: boolean;
+  /** What is wrong with its disk, state, key or clocks */
+  problem?: string;
   term?: number;
   applied?: number;
   /** The counters start again when this changes */
@@ -719,7 +723,7 @@ export interface CreateHoldFields extends WriteOptions {
   payload_base64?: PayloadBase64;
 }
 const createHold: Route = {name: "createHold", method: "POST", path: ["/v1/events/", "/holds"],
-  query: [], body: "application/json", keyed: true, batched: true};
+  query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface HoldPackageFields extends WriteOptions {
   buyer: Decimal | bigint | number;
@@ -730,12 +734,12 @@ export interface HoldPackageFields extends WriteOptions {
   payload_base64?: PayloadBase64;
 }
 const holdPackage: Route = {name: "holdPackage", method: "POST", path: ["/v1/events/", "/packages"],
-  query: [], body: "application/json", keyed: true, batched: true};
+  query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface GetHoldFields extends ReadOptions {
 }
 const getHold: Route = {name: "getHold", method: "GET", path: ["/v1/events/", "/holds/", ""], query:
-  [], body: "", keyed: false, batched: true};
+  [], body: "", parts: [], keyed: false, batched: true};
 
 export interface ExtendHoldFields extends WriteOptions {
   /** From now. The event's `max_hold_ms` caps the deadline. */
@@ -744,16 +748,19 @@ export interface ExtendHoldFields extends WriteOptions {
   payload_base64?: PayloadBase64;
 }
 const extendHold: Route = {name: "extendHold", method: "POST", path: ["/v1/events/", "/holds/",
-  "/extend"], query: [], body: "application/json", keyed: true, batched: true};
+  "/extend"], query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface ReleaseHoldFields extends WriteOptions {
   seats?: SeatLabels;
   standing?: StandingCount;
   payload?: Payload;
   payload_base64?: PayloadBase64;
+  /** Every place, instead of named ones */
+  all?: boolean;
 }
 const releaseHold: Route = {name: "releaseHold", method: "POST", path: ["/v1/events/", "/holds/",
-  "/release"], query: [], body: "application/json", keyed: true, batched: true};
+  "/release"], query: [], body: "application/json", parts: ["seats", "standing"], keyed: true,
+  batched: true};
 
 export interface PurchaseHoldFields extends WriteOptions {
   /** Your own name for the order, unique in the event */
@@ -762,7 +769,7 @@ export interface PurchaseHoldFields extends WriteOptions {
   payload_base64?: PayloadBase64;
 }
 const purchaseHold: Route = {name: "purchaseHold", method: "POST", path: ["/v1/events/", "/holds/",
-  "/purchase"], query: [], body: "application/json", keyed: true, batched: true};
+  "/purchase"], query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface RefundOrderFields extends WriteOptions {
   seats?: SeatLabels;
@@ -771,9 +778,12 @@ export interface RefundOrderFields extends WriteOptions {
   channel?: string;
   payload?: Payload;
   payload_base64?: PayloadBase64;
+  /** Every place, instead of named ones */
+  all?: boolean;
 }
 const refundOrder: Route = {name: "refundOrder", method: "POST", path: ["/v1/events/", "/orders/",
-  "/refund"], query: [], body: "application/json", keyed: true, batched: true};
+  "/refund"], query: [], body: "application/json", parts: ["seats", "standing"], keyed: true,
+  batched: true};
 
 export interface ChangeOrderFields extends WriteOptions {
   give_up?: Tickets;
@@ -790,92 +800,95 @@ export interface ChangeOrderFields extends WriteOptions {
   payload_base64?: PayloadBase64;
 }
 const changeOrder: Route = {name: "changeOrder", method: "POST", path: ["/v1/events/", "/orders/",
-  "/change"], query: [], body: "application/json", keyed: true, batched: true};
+  "/change"], query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface GetOrderFields extends ReadOptions {
 }
 const getOrder: Route = {name: "getOrder", method: "GET", path: ["/v1/events/", "/orders/", ""],
-  query: [], body: "", keyed: false, batched: true};
+  query: [], body: "", parts: [], keyed: false, batched: true};
 
 export interface FindOrderFields extends ReadOptions {
 }
 const findOrder: Route = {name: "findOrder", method: "GET", path: ["/v1/events/", "/references/",
-  ""], query: [], body: "", keyed: false, batched: true};
+  ""], query: [], body: "", parts: [], keyed: false, batched: true};
 
 export interface FindOrderByQueryFields extends ReadOptions {
   reference: string;
 }
 const findOrderByQuery: Route = {name: "findOrderByQuery", method: "GET", path: ["/v1/events/",
-  "/references"], query: ["reference"], body: "", keyed: false, batched: true};
+  "/references"], query: ["reference"], body: "", parts: [], keyed: false, batched: true};
 
 export interface GetBuyerFields extends ReadOptions {
 }
 const getBuyer: Route = {name: "getBuyer", method: "GET", path: ["/v1/events/", "/buyers/", ""],
-  query: [], body: "", keyed: false, batched: true};
+  query: [], body: "", parts: [], keyed: false, batched: true};
 
 export interface GetAvailabilityFields extends ReadOptions {
 }
 const getAvailability: Route = {name: "getAvailability", method: "GET", path: ["/v1/events/", ""],
-  query: [], body: "", keyed: false, batched: true};
+  query: [], body: "", parts: [], keyed: false, batched: true};
 
 export interface GetManifestFields extends ReadOptions {
 }
 const getManifest: Route = {name: "getManifest", method: "GET", path: ["/v1/events/", "/manifest"],
-  query: [], body: "", keyed: false, batched: false};
+  query: [], body: "", parts: [], keyed: false, batched: false};
 
 export interface GetSeatMapFields extends ReadOptions {
   /** Show as free what a hold in this channel could get. The feed has no such view. */
   channel?: string;
 }
 const getSeatMap: Route = {name: "getSeatMap", method: "GET", path: ["/v1/events/", "/seat-map"],
-  query: ["channel"], body: "", keyed: false, batched: false};
+  query: ["channel"], body: "", parts: [], keyed: false, batched: false};
 
 export interface ListChangesFields extends ReadOptions {
   after?: Decimal | bigint | number;
   limit?: number;
 }
 const listChanges: Route = {name: "listChanges", method: "GET", path: ["/v1/events/", "/changes"],
-  query: ["after", "limit"], body: "", keyed: false, batched: false};
+  query: ["after", "limit"], body: "", parts: [], keyed: false, batched: false};
 
 export interface GetPublicSeatMapFields extends ReadOptions {
   /** The `version` that you have */
   after?: string;
 }
 const getPublicSeatMap: Route = {name: "getPublicSeatMap", method: "GET", path: ["/v1/public/",
-  "/seat-map"], query: ["after"], body: "", keyed: false, batched: false};
+  "/seat-map"], query: ["after"], body: "", parts: [], keyed: false, batched: false};
 
 export interface ListEventsFields extends ReadOptions {
   after?: EventId;
   limit?: number;
 }
 const listEvents: Route = {name: "listEvents", method: "GET", path: ["/v1/events"], query: ["after",
-  "limit"], body: "", keyed: false, batched: false};
+  "limit"], body: "", parts: [], keyed: false, batched: false};
 
 export interface CreateEventFields extends WriteOptions {
   name: string;
   manifest: Manifest;
   /** In any unit that all events share */
   expected_demand?: number | bigint;
-  /** Without it the least loaded group is chosen */
+  /** Without it, the group with the least expected demand if the event has one, and otherwise with
+   * the fewest events */
   group?: number;
   /** The name or ID of the series of which it is a date */
   series?: string;
 }
 const createEvent: Route = {name: "createEvent", method: "POST", path: ["/v1/events"], query: [],
-  body: "application/json", keyed: true, batched: true};
+  body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface CreateEventDryRunFields extends WriteOptions {
   name: string;
   manifest: Manifest;
   /** In any unit that all events share */
   expected_demand?: number | bigint;
-  /** Without it the least loaded group is chosen */
+  /** Without it, the group with the least expected demand if the event has one, and otherwise with
+   * the fewest events */
   group?: number;
   /** The name or ID of the series of which it is a date */
   series?: string;
 }
 const createEventDryRun: Route = {name: "createEventDryRun", method: "POST", path:
-  ["/v1/events?dry_run=true"], query: [], body: "application/json", keyed: true, batched: true};
+  ["/v1/events?dry_run=true"], query: [], body: "application/json", parts: [], keyed: true, batched:
+  true};
 
 export interface CreateSeriesFields extends WriteOptions {
   name: string;
@@ -885,7 +898,7 @@ export interface CreateSeriesFields extends WriteOptions {
   group?: number;
 }
 const createSeries: Route = {name: "createSeries", method: "POST", path: ["/v1/series"], query: [],
-  body: "application/json", keyed: true, batched: true};
+  body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface ImportEventFields extends WriteOptions {
   csv: string | Uint8Array;
@@ -910,7 +923,7 @@ export interface ImportEventFields extends WriteOptions {
 const importEvent: Route = {name: "importEvent", method: "POST", path: ["/v1/imports"], query:
   ["name", "expected_demand", "group", "series", "max_per_buyer", "hold_ms", "max_hold_ms",
   "opens_at", "closes_at", "default_price", "decimals", "encoding", "prices"], body: "text/csv",
-  keyed: true, batched: false};
+  parts: [], keyed: true, batched: false};
 
 export interface ImportEventDryRunFields extends WriteOptions {
   csv: string | Uint8Array;
@@ -935,7 +948,7 @@ export interface ImportEventDryRunFields extends WriteOptions {
 const importEventDryRun: Route = {name: "importEventDryRun", method: "POST", path:
   ["/v1/imports?dry_run=true"], query: ["name", "expected_demand", "group", "series",
   "max_per_buyer", "hold_ms", "max_hold_ms", "opens_at", "closes_at", "default_price", "decimals",
-  "encoding", "prices"], body: "text/csv", keyed: true, batched: false};
+  "encoding", "prices"], body: "text/csv", parts: [], keyed: true, batched: false};
 
 export interface AmendEventFields extends WriteOptions {
   payload?: Payload;
@@ -953,7 +966,7 @@ export interface AmendEventFields extends WriteOptions {
   prices?: Array<AmendEventPricesItem>;
 }
 const amendEvent: Route = {name: "amendEvent", method: "POST", path: ["/v1/events/", "/amend"],
-  query: [], body: "application/json", keyed: true, batched: true};
+  query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface RenameEventFields extends WriteOptions {
   payload?: Payload;
@@ -961,7 +974,7 @@ export interface RenameEventFields extends WriteOptions {
   name: string;
 }
 const renameEvent: Route = {name: "renameEvent", method: "POST", path: ["/v1/events/", "/rename"],
-  query: [], body: "application/json", keyed: true, batched: true};
+  query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface AddSeatsFields extends WriteOptions {
   manifest: Manifest;
@@ -972,7 +985,7 @@ export interface AddSeatsFields extends WriteOptions {
   confirm?: Decimal | bigint | number;
 }
 const addSeats: Route = {name: "addSeats", method: "POST", path: ["/v1/events/", "/seats"], query:
-  ["only_new", "confirm"], body: "application/json", keyed: true, batched: true};
+  ["only_new", "confirm"], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface AddSeatsDryRunFields extends WriteOptions {
   manifest: Manifest;
@@ -983,8 +996,8 @@ export interface AddSeatsDryRunFields extends WriteOptions {
   confirm?: Decimal | bigint | number;
 }
 const addSeatsDryRun: Route = {name: "addSeatsDryRun", method: "POST", path: ["/v1/events/",
-  "/seats?dry_run=true"], query: ["only_new", "confirm"], body: "application/json", keyed: true,
-  batched: true};
+  "/seats?dry_run=true"], query: ["only_new", "confirm"], body: "application/json", parts: [],
+  keyed: true, batched: true};
 
 export interface ImportSeatsFields extends WriteOptions {
   csv: string | Uint8Array;
@@ -999,8 +1012,8 @@ export interface ImportSeatsFields extends WriteOptions {
   prices?: Record<string, Money>;
 }
 const importSeats: Route = {name: "importSeats", method: "POST", path: ["/v1/events/", "/imports"],
-  query: ["only_new", "confirm", "default_price", "encoding", "prices"], body: "text/csv", keyed:
-  true, batched: false};
+  query: ["only_new", "confirm", "default_price", "encoding", "prices"], body: "text/csv", parts:
+  [], keyed: true, batched: false};
 
 export interface ImportSeatsDryRunFields extends WriteOptions {
   csv: string | Uint8Array;
@@ -1016,7 +1029,7 @@ export interface ImportSeatsDryRunFields extends WriteOptions {
 }
 const importSeatsDryRun: Route = {name: "importSeatsDryRun", method: "POST", path: ["/v1/events/",
   "/imports?dry_run=true"], query: ["only_new", "confirm", "default_price", "encoding", "prices"],
-  body: "text/csv", keyed: true, batched: false};
+  body: "text/csv", parts: [], keyed: true, batched: false};
 
 export interface SetAsideFields extends WriteOptions {
   seats?: SeatLabels;
@@ -1031,23 +1044,26 @@ export interface SetAsideFields extends WriteOptions {
   payload_base64?: PayloadBase64;
 }
 const setAside: Route = {name: "setAside", method: "POST", path: ["/v1/events/", "/channels/", ""],
-  query: [], body: "application/json", keyed: true, batched: true};
+  query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface OpenChannelFields extends WriteOptions {
   seats?: SeatLabels;
   areas?: Areas;
   payload?: Payload;
   payload_base64?: PayloadBase64;
+  /** Every place, instead of named ones */
+  all?: boolean;
 }
 const openChannel: Route = {name: "openChannel", method: "POST", path: ["/v1/events/", "/channels/",
-  "/open"], query: [], body: "application/json", keyed: true, batched: true};
+  "/open"], query: [], body: "application/json", parts: ["seats", "areas"], keyed: true, batched:
+  true};
 
 export interface ErasePayloadFields extends WriteOptions {
   payload?: Payload;
   payload_base64?: PayloadBase64;
 }
 const erasePayload: Route = {name: "erasePayload", method: "POST", path: ["/v1/events/", "/orders/",
-  "/erase-payload"], query: [], body: "application/json", keyed: true, batched: true};
+  "/erase-payload"], query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface BlockSeatsFields extends WriteOptions {
   seats?: SeatLabels;
@@ -1060,7 +1076,7 @@ export interface BlockSeatsFields extends WriteOptions {
   payload_base64?: PayloadBase64;
 }
 const blockSeats: Route = {name: "blockSeats", method: "POST", path: ["/v1/events/", "/block"],
-  query: [], body: "application/json", keyed: true, batched: true};
+  query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface UnblockSeatsFields extends WriteOptions {
   seats?: SeatLabels;
@@ -1070,34 +1086,36 @@ export interface UnblockSeatsFields extends WriteOptions {
   payload_base64?: PayloadBase64;
 }
 const unblockSeats: Route = {name: "unblockSeats", method: "POST", path: ["/v1/events/",
-  "/unblock"], query: [], body: "application/json", keyed: true, batched: true};
+  "/unblock"], query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface ListBlocksFields extends ReadOptions {
   after?: Decimal | bigint | number;
 }
 const listBlocks: Route = {name: "listBlocks", method: "GET", path: ["/v1/events/", "/blocks"],
-  query: ["after"], body: "", keyed: false, batched: false};
+  query: ["after"], body: "", parts: [], keyed: false, batched: false};
 
 export interface PauseSaleFields extends WriteOptions {
   payload?: Payload;
   payload_base64?: PayloadBase64;
 }
 const pauseSale: Route = {name: "pauseSale", method: "POST", path: ["/v1/events/", "/pause"], query:
-  [], body: "application/json", keyed: true, batched: true};
+  [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface ResumeSaleFields extends WriteOptions {
   payload?: Payload;
   payload_base64?: PayloadBase64;
 }
 const resumeSale: Route = {name: "resumeSale", method: "POST", path: ["/v1/events/", "/resume"],
-  query: [], body: "application/json", keyed: true, batched: true};
+  query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface CancelEventFields extends WriteOptions {
+  /** The ID of the event that the path names, so that no slip cancels one */
+  event: EventId;
   payload?: Payload;
   payload_base64?: PayloadBase64;
 }
 const cancelEvent: Route = {name: "cancelEvent", method: "POST", path: ["/v1/events/", "/cancel"],
-  query: [], body: "application/json", keyed: true, batched: true};
+  query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface ArchiveEventFields extends ReadOptions {
   /** From the last page of your export. Leave it out if there are no orders. */
@@ -1108,7 +1126,7 @@ export interface ArchiveEventFields extends ReadOptions {
   force?: boolean;
 }
 const archiveEvent: Route = {name: "archiveEvent", method: "POST", path: ["/v1/events/",
-  "/archive"], query: [], body: "application/json", keyed: false, batched: true};
+  "/archive"], query: [], body: "application/json", parts: [], keyed: false, batched: true};
 
 export interface ExportOrdersFields extends ReadOptions {
   after?: OrderId;
@@ -1117,54 +1135,54 @@ export interface ExportOrdersFields extends ReadOptions {
   seen?: Seen;
 }
 const exportOrders: Route = {name: "exportOrders", method: "GET", path: ["/v1/events/", "/orders"],
-  query: ["after", "limit", "payloads", "seen"], body: "", keyed: false, batched: false};
+  query: ["after", "limit", "payloads", "seen"], body: "", parts: [], keyed: false, batched: false};
 
 export interface ListConsumersFields extends ReadOptions {
 }
 const listConsumers: Route = {name: "listConsumers", method: "GET", path: ["/v1/consumers"], query:
-  [], body: "", keyed: false, batched: false};
+  [], body: "", parts: [], keyed: false, batched: false};
 
 export interface AddConsumerFields extends WriteOptions {
   payload?: Payload;
   payload_base64?: PayloadBase64;
 }
 const addConsumer: Route = {name: "addConsumer", method: "POST", path: ["/v1/consumers/", ""],
-  query: [], body: "application/json", keyed: true, batched: true};
+  query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface DropConsumerFields extends WriteOptions {
   payload?: Payload;
   payload_base64?: PayloadBase64;
 }
 const dropConsumer: Route = {name: "dropConsumer", method: "POST", path: ["/v1/consumers/",
-  "/drop"], query: [], body: "application/json", keyed: true, batched: true};
+  "/drop"], query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface ReadFeedFields extends ReadOptions {
   /** Of records from each group */
   limit?: number;
 }
 const readFeed: Route = {name: "readFeed", method: "GET", path: ["/v1/consumers/", "/feed"], query:
-  ["limit"], body: "", keyed: false, batched: false};
+  ["limit"], body: "", parts: [], keyed: false, batched: false};
 
 export interface AcknowledgeFeedFields extends ReadOptions {
   receipt: string;
 }
 const acknowledgeFeed: Route = {name: "acknowledgeFeed", method: "POST", path: ["/v1/consumers/",
-  "/acknowledge"], query: [], body: "application/json", keyed: false, batched: true};
+  "/acknowledge"], query: [], body: "application/json", parts: [], keyed: false, batched: true};
 
 export interface GetClusterFields extends ReadOptions {
 }
 const getCluster: Route = {name: "getCluster", method: "GET", path: ["/v1/cluster"], query: [],
-  body: "", keyed: false, batched: false};
+  body: "", parts: [], keyed: false, batched: false};
 
 export interface GetMetricsFields extends ReadOptions {
 }
 const getMetrics: Route = {name: "getMetrics", method: "GET", path: ["/metrics"], query: [], body:
-  "", keyed: false, batched: false};
+  "", parts: [], keyed: false, batched: false};
 
 export interface GetHealthFields extends ReadOptions {
 }
 const getHealth: Route = {name: "getHealth", method: "GET", path: ["/healthz"], query: [], body: "",
-  keyed: false, batched: false};
+  parts: [], keyed: false, batched: false};
 
 export abstract class Operations {
   protected abstract call<T>(route: Route, at: unknown[], fields?: object): Promise<T>;
@@ -1194,7 +1212,7 @@ export abstract class Operations {
   }
 
   /** Release a hold, whole or in part. */
-  releaseHold(event: string, hold: HoldId, fields?: ReleaseHoldFields): Promise<Answer> {
+  releaseHold(event: string, hold: HoldId, fields: ReleaseHoldFields): Promise<Answer> {
     return this.call(releaseHold, [event, hold], fields);
   }
 
@@ -1206,7 +1224,7 @@ export abstract class Operations {
 
   /** Refund an order, whole or in part. A repeat frees nothing more. So `standing.count` is the
    * total to have been refunded, earlier refunds included. */
-  refundOrder(event: string, order: OrderId, fields?: RefundOrderFields): Promise<RefundOrderAnswer>
+  refundOrder(event: string, order: OrderId, fields: RefundOrderFields): Promise<RefundOrderAnswer>
       {
     return this.call(refundOrder, [event, order], fields);
   }
@@ -1352,7 +1370,7 @@ export abstract class Operations {
 
   /** Give a channel's places to the general sale. Without `seats` and `areas` it gives all of them,
    * and the channel ends. */
-  openChannel(event: string, channel: string, fields?: OpenChannelFields): Promise<CoveredAnswer> {
+  openChannel(event: string, channel: string, fields: OpenChannelFields): Promise<CoveredAnswer> {
     return this.call(openChannel, [event, channel], fields);
   }
 
@@ -1389,7 +1407,7 @@ export abstract class Operations {
 
   /** End the sale for good, release every hold and refund every order. The answer sums up what this
    * call refunded. A series is cancelled date by date. */
-  cancelEvent(event: string, fields?: CancelEventFields): Promise<CancelEventAnswer> {
+  cancelEvent(event: string, fields: CancelEventFields): Promise<CancelEventAnswer> {
     return this.call(cancelEvent, [event], fields);
   }
 

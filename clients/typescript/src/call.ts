@@ -9,7 +9,8 @@ const FIRST_PAUSE_MS = 10;
 const LONGEST_PAUSE_MS = 1000;
 
 /** Whether waiting may mend it. */
-export function isPassing({status}: Trouble): boolean {
+export function isPassing({code, status}: Trouble): boolean {
+  if (code === 'payload_damaged') return false;  // It has the status of overload, but lasts.
   return status === undefined || status === 408 || status === 429 || status >= 500;
 }
 
@@ -30,7 +31,7 @@ export class Call {
   private sheds = 0;
   /** A try of this call may have taken effect. */
   private inDoubt = false;
-  /** The caller's key may have been tried before this call. */
+  /** The caller's key may have been tried before this call. So may a write that takes no key. */
   private inherited: boolean;
   private problem?: Trouble;
 
@@ -39,7 +40,7 @@ export class Call {
               readonly reject: (error: Error) => void) {
     this.bytes = OVERHEAD_BYTES + request.target.length + Buffer.byteLength(request.body ?? '');
     this.deadline = performance.now() + timeoutMs;
-    this.inherited = request.key !== undefined;
+    this.inherited = request.key !== undefined || !request.route.keyed;
   }
 
   /** Whether it is certain that no try has taken effect. */
@@ -81,9 +82,9 @@ export class Call {
 
   /** Overload must end when its cause does, so a call that is shed soon gives up. */
   wantsRetry(overloadRetries: number): boolean {
+    if (!isPassing(this.problem!)) return false;
     const mustSettle = this.inDoubt && this.request.key === undefined;
-    if (this.problem!.status === 429 && !mustSettle) return this.sheds++ < overloadRetries;
-    return isPassing(this.problem!);
+    return this.problem!.status !== 429 || mustSettle || this.sheds++ < overloadRetries;
   }
 
   /** If two gateways are overloaded, all may be, and asking each would multiply their load. */

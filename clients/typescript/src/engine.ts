@@ -18,6 +18,8 @@ const GAP_MS = 0.5;
 const SILENCE_MS = 6000;
 const SWEEP_MS = 25;
 const NDJSON = 'application/x-ndjson';
+// A gateway says these before a request has run, and another gateway may take it.
+const TURNED_AWAY = ['unauthorized', 'too_many_connections'];
 const FULL: Trouble = {code: 'overloaded', title: 'This client has too many calls open'};
 
 /** The calls for one group, so that a group which is down delays no other's. */
@@ -160,12 +162,10 @@ export class Engine {
     try {
       const response = await gateway.send(exchange);
       if (response.statusCode !== 200) {
-        // None of them ran. The gateway may be full, be of an older release, or lack the token.
+        // None of them ran. The gateway may be full, or lack the token.
         const problem = await problemOf(response);
-        gateway.fail(problem.code);
         for (const call of calls.splice(0)) {
-          call!.missed(problem, response.statusCode >= 500);
-          this.retry(call!, Number(response.headers['retry-after']), true);
+          this.turnAway(gateway, call!, problem, Number(response.headers['retry-after']));
         }
         return;
       }
@@ -173,7 +173,7 @@ export class Engine {
       for await (const lines of linesOf(response)) {
         for (const line of lines) {
           const {item, status, body, group, retry_after} = parse(line);
-          this.answer(calls[item]!, status < 300, body, group, retry_after);
+          this.answer(gateway, calls[item]!, status < 300, body, group, retry_after);
           calls[item] = undefined;
         }
       }
@@ -209,13 +209,8 @@ export class Engine {
       const done = response.statusCode < 300;
       const read = type?.startsWith('text/plain; version=') ? String : parse;
       const answer = done ? read(await textOf(response)) : await problemOf(response);
-      if (response.statusCode === 401) {
-        gateway.fail(answer.code);
-        call.missed(answer, false);
-        return this.retry(call, 0, true);
-      }
       gateway.failedAt = 0;
-      this.answer(call, done, answer, group ? Number(group) : undefined, Number(after));
+      this.answer(gateway, call, done, answer, group ? Number(group) : undefined, Number(after));
     } catch (error) {
       this.lose([call], gateway.fail(error));
     } finally {
@@ -223,7 +218,8 @@ export class Engine {
     }
   }
 
-  private answer(call: Call, done: boolean, body: any, group?: number, retryAfterS?: number): void {
+  private answer(gateway: Gateway, call: Call, done: boolean, body: any, group?: number,
+                 retryAfterS?: number): void {
     const {home} = call.request;
     if (group !== undefined && home !== '') {
       if (this.groups.size >= MAX_EVENTS) this.groups.clear();
@@ -231,10 +227,18 @@ export class Engine {
     }
     if (done) {
       if (this.end(call)) call.resolve(body);
-      return;
+    } else if (TURNED_AWAY.includes(body.code)) {
+      this.turnAway(gateway, call, body, retryAfterS);
+    } else {
+      call.refused(body);
+      this.retry(call, retryAfterS);
     }
-    call.refused(body);
-    this.retry(call, retryAfterS);
+  }
+
+  private turnAway(gateway: Gateway, call: Call, problem: Trouble, retryAfterS?: number): void {
+    gateway.fail(problem.code);
+    call.missed(problem, problem.status! >= 500);
+    this.retry(call, retryAfterS, true);
   }
 
   private lose(calls: Array<Call | undefined>, problem: Trouble): void {

@@ -10,7 +10,7 @@ import {makeRequest, Route} from './request';
 // A gateway writes to a quiet stream every 5 s, but may wait as long again for a silent group.
 const SILENCE_MS = 12_000;
 const STREAM: Route = {name: 'followChanges', method: 'GET', path: ['/v1/events/', '/changes/stream'],
-  query: ['after'], body: '', keyed: false, batched: false};
+  query: ['after'], body: '', parts: [], keyed: false, batched: false};
 
 /** Yields the changes that have arrived together, until `signal` ends it. */
 export async function* pagesOf(engine: Engine, event: string, after: unknown,

@@ -19,6 +19,8 @@ export interface Route {
   query: string[];
   /** The type of its content, or empty. */
   body: string;
+  /** If there are any, a call needs one of these fields, or else `all`. */
+  parts: string[];
   keyed: boolean;
   batched: boolean;
 }
@@ -32,9 +34,6 @@ export interface Request extends WriteOptions {
 }
 
 const MAX_KEY_BYTES = 255;
-// Without any of these fields, these operations take everything.
-const PART_FIELDS = ['seats', 'standing', 'areas'];
-const PART_OR_WHOLE = new Set(['refundOrder', 'releaseHold', 'openChannel']);
 
 export function quote(value: unknown): string {
   if (typeof value === 'number' && !Number.isSafeInteger(value)) {
@@ -83,9 +82,11 @@ function encode(route: Route, places: unknown[], fields: Record<string, any>): R
     else if (name === 'prices') for (const tier in value) ask(`price.${tier}`, value[tier]);
     else ask(name, value);
   }
-  if (PART_OR_WHOLE.has(route.name) && !PART_FIELDS.some(name => name in body)) {
-    const slip = PART_FIELDS.find(name => name in fields);
-    if (slip) throw new TypeError(`${slip} is undefined; leave it out if you mean all places`);
+  if (route.parts.length > 0) {
+    if ((body.all === true) === route.parts.some((name) => name in body)) {
+      throw new TypeError(`either give ${route.parts.join(' or ')}, or all: true for every place`);
+    }
+    delete body.all;
   }
   if (isJson) request.body = JSON.stringify(body);
   return request;

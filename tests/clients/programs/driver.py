@@ -27,6 +27,8 @@ async def run(name: str, places: list[Any], fields: dict[str, Any]) -> dict[str,
         places = [feeds[-1], None]
     else:
         method = getattr(client, re.sub("([A-Z])", r"_\1", name).lower())
+        if name == "cancelEvent":
+            fields = {"event_": fields["event"]}
     if name.startswith("follow"):
         feeds.append(method(*places, **fields))
         return {"outcome": "done"}

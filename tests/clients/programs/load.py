@@ -45,7 +45,7 @@ def caller(client: Any, buyer: int) -> Generator[Any, Any, None]:
             assert done["total"] == held["total"] and seat not in sold_seats, done
             sold_seats.add(seat)
         else:
-            done = yield client.release_hold(event, held["hold"], payload=payload())
+            done = yield client.release_hold(event, held["hold"], all=True, payload=payload())
         assert done["event"] == event and int(done["position"]) > int(held["position"]), done
         visits.append(time.monotonic() - start)
 

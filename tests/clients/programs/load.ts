@@ -34,7 +34,7 @@ async function visit(event: string, buyer: number, buys: boolean): Promise<void>
     sold[seat] = 1;
     tally.sold++;
   } else {
-    const released = await client.releaseHold(event, held.hold, {payload: payload()});
+    const released = await client.releaseHold(event, held.hold, {all: true, payload: payload()});
     expect(released.event === event && BigInt(released.position) > BigInt(held.position), released);
   }
   tally.calls += 2;

@@ -9,6 +9,10 @@ export async function sell(client: Client): Promise<LiveMap | string> {
   // @ts-expect-error
   await client.refundOrder(event, 'ord_1', {seat: []});
   // @ts-expect-error
+  await client.refundOrder(event, 'ord_1');
+  // @ts-expect-error
+  await client.cancelEvent(event);
+  // @ts-expect-error
   held.position * 2;
   for await (const map of client.followSeatMap(event)) return map;
   return held.seats[0].row;
