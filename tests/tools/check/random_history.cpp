@@ -329,7 +329,9 @@ class RandomSale : AnswerSink {
     if (kind < 94) return api::Unblock{one_in(2) ? draw_seats() : api::SeatRuns{{below(70), 1}}};
     if (kind < 95) return api::Pause{};
     if (kind < 98) return api::Resume{};
-    if (one_in(5)) return api::Archive{below(4), one_in(10), std::nullopt};
+    if (one_in(5))
+      return api::Archive{
+          .last_order = below(4), .force = one_in(10), .listed = changes_ && one_in(3)};
     return api::CreateEvent{one_in(9) ? Bytes{1, 2} : pack(draw_manifest_for(event))};
   }
 
@@ -414,11 +416,6 @@ class RandomSale : AnswerSink {
     call.sent = clock_ - Duration(below(3000));
     call.ended = clock_ + Duration(below(3000));
     call.stamp = answer_.stamp;
-    // In place of id_reused, an addition of 0.2.0 may get an answer that leaves it unknown.
-    const auto* addition = std::get_if<api::AddSeats>(&call.command);
-    if (addition != nullptr && addition->listing == api::Listing::kUnstated &&
-        answer_.result == Bytes{UINT8_MAX})
-      answer_.result = encode(api::Result{api::Status::kIdReused});
     call.result = decode<api::Result>(answer_.result).value();
     if (const auto* held = std::get_if<api::Held>(&call.result))
       holds_[call.event].push_back(*held);
