@@ -93,7 +93,14 @@ TEST_F(HttpAnswers, NoFieldGoesUnread) {
   const std::vector<std::pair<unsigned, api::Result>> answers{
       {201, api::Held{{0xabc}, places, 700, 5'000}},
       {201, api::Purchased{1, 700, {1, 350}}},
+      {201, api::Purchased{.order = 1, .total = 700, .parts = {{kEvent + 1, 700, 2}}}},
       {200, api::Refunded{1, 350}},
+      {200, api::OrderChanged{700, 350, {kEvent + 1, 2}, 3}},
+      {200,
+       api::Order{
+           .id = 2,
+           .time = 4,
+           .lineage = {.from = {0, 1}, .received = true, .passed = places, .passed_total = 700}}},
       {200, api::Availability{.sections = counts(manifest.sections),
                               .tiers = counts(manifest.tiers),
                               .pools = counts(manifest.pools)}},
@@ -125,6 +132,7 @@ TEST_F(HttpAnswers, ARefusalMustHaveTheStatusOfItsCode) {
 
 TEST_F(HttpAnswers, AReusedKeyIsUnknownOnAFirstTryAndOtherwiseNotDone) {
   json::Object body{{"event", json::event_text(kEvent)}, {"code", "id_reused"}, {"status", 422}};
+  body["type"] = "urn:tessera:id_reused";
   json::write_stamp(body, stamp_);
   for (const bool first_try : {false, true}) {
     body["outcome"] = first_try ? "unknown" : "not_done";

@@ -138,7 +138,7 @@ api::EventId event_in(const Object& in, std::string_view name = "event") {
 api::OrderRef ref_in(const Object& in, std::string_view name) {
   if (!in.contains(name)) return {};
   const Object& ref = in.at(name).as_object();
-  require(number(ref, "version") == order_in(ref), "a version is wrong");
+  require(number(ref, "version") == api::version_of(order_in(ref)), "a version is wrong");
   return {event_in(ref), order_in(ref)};
 }
 
@@ -361,6 +361,7 @@ class AnswerReader::Reading {
     }
     require(!in_.contains("payload") || text(in_, "payload") == payload, "its payloads differ");
     require(!in_.contains("reference_base64"), "it says that its reference is not text");
+    require(number(in_, "version") == api::version_of(order_id()), "its version is wrong");
     const Object& refunded = in_.at("refunded").as_object();
     return {order_id(),
             decimal(in_, "buyer"),
