@@ -16,7 +16,9 @@ TEST(Vouch, TellsAHollowReplicaFromACopyThatLacksItsState) {
     return visit(RecordKind::kRestart, foothold.index, encode_meta(foothold)) ? "" : "senseless";
   };
   const Scratch scratch;
-  const auto try_start = [&] { return voter_readers(options).try_start(scratch / "state", log); };
+  const auto try_start = [&] {
+    return voter_readers(options, [](UnixMs) {}).try_start(scratch / "state", log);
+  };
   EXPECT_EQ(try_start(), "its state is missing");
   std::filesystem::create_directory(scratch / "state");
   for (int tries = 0; tries < 2; ++tries) EXPECT_EQ(try_start(), "its state is missing");

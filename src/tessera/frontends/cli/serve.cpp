@@ -29,6 +29,7 @@ struct ServeFlags {
   bool hold_unsynced_writes = false;
   uint32_t sync_delay_ms = 0;
   std::vector<size_t> stopped;
+  std::vector<GroupId> stopped_groups;
   bool accept_loss = false;
   bool vacated = false;
   bool yes = false;
@@ -91,10 +92,10 @@ void vouch(const ServeFlags& flags) {
         "seats sold again. If they come from another machine that is still there, run `tessera "
         "vacate` on that one first; add --yes if you are sure");
   }
-  ReplicaSet stopped = 0;
+  server::Stopped stopped{.groups = flags.stopped_groups};
   for (const size_t id : flags.stopped) {
     config::name_of(options.cluster, options.group, id);
-    stopped |= only(id);
+    stopped.replicas |= only(id);
   }
   const std::optional<Index> highest =
       server::vouch(options, stopped,
@@ -130,6 +131,10 @@ void add_vouch(CLI::App& app) {
       ->delimiter(',');
   command.add_flag("--accept-loss", flags->accept_loss,
                    "Also take files that may lack the last writes, and give up their sales");
+  command
+      .add_option("--stopped-groups", flags->stopped_groups,
+                  "With --accept-loss: other groups that have not run since these files did")
+      ->delimiter(',');
   command.add_flag("--vacated", flags->vacated,
                    "For a copy: its old host is vacated or gone for good, so it need not wait "
                    "until every other replica runs");

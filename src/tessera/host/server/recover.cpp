@@ -150,17 +150,26 @@ Loaded load_files(const storage::Path& state, const storage::LogSource& read_log
                       log_read_s, verified_s, loaded_s)};
 }
 
-std::string try_start(const Options& options, const storage::Path& state,
+UnixMs last_time_of(replica::Recovery& recovery) {
+  if (recovery.entries().empty()) return recovery.start().time;
+  ByteView record = recovery.entries().back();
+  return wire::take_checked_entry(record).value().entry.time;
+}
+
+std::string try_start(const Options& options, const CheckEnd& check_end, const storage::Path& state,
                       const storage::LogSource& read_log) {
   // An empty state that stayed behind would be in the way of a new copy, and pass a second try.
   const bool has_state = state::count_states(state) > 0;
   const storage::Path stand_in = storage::Path(state) += ".trial";
   // It may be the only copy that is left, so all of it is read.
+  UnixMs last_time = 0;
   std::string problem = damage_met_by([&] {
-    load_files(has_state ? state : stand_in, read_log, options,
-               {.verified_first_bytes = UINT64_MAX});
+    Loaded loaded = load_files(has_state ? state : stand_in, read_log, options,
+                               {.verified_first_bytes = UINT64_MAX});
+    last_time = last_time_of(loaded.recovery);
   });
   std::filesystem::remove_all(stand_in);
+  if (problem.empty()) check_end(last_time);
   return problem;
 }
 
@@ -204,7 +213,7 @@ Term founding_term(const Options& options) {
   return checkpoint ? checkpoint->term : Term{};
 }
 
-storage::VoterReaders voter_readers(const Options& options) {
+storage::VoterReaders voter_readers(const Options& options, const CheckEnd& check_end) {
   const auto voter = [place = options.replica](
                          const std::optional<Membership>& all) -> std::optional<storage::Voter> {
     if (!all || place >= all->size()) return std::nullopt;
@@ -214,7 +223,7 @@ storage::VoterReaders voter_readers(const Options& options) {
           [voter](RecordKind kind, Index index, ByteView record) {
             return voter(members_in_record(kind, index, record));
           },
-          std::bind_front(try_start, std::cref(options))};
+          std::bind_front(try_start, std::cref(options), check_end)};
 }
 
 Recovered recover(storage::DataDirectory& directory, const Options& options) {

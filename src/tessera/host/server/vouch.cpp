@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "tessera/host/server/marks_folder.h"
+#include "tessera/host/server/other_groups.h"
 #include "tessera/host/server/other_replicas.h"
 #include "tessera/host/server/recover.h"
 #include "tessera/host/server/settle.h"
@@ -38,7 +39,7 @@ bool end_move(storage::Disk& disk, const Options& options, Incarnation incarnati
 
 }  // namespace
 
-std::optional<Index> vouch(const Options& options, ReplicaSet stopped,
+std::optional<Index> vouch(const Options& options, const Stopped& stopped,
                            storage::ShortLog short_log) {
   refuse_root_for_another_user(options.data_folder, "vouch");
   storage::RealDisk disk;
@@ -47,7 +48,7 @@ std::optional<Index> vouch(const Options& options, ReplicaSet stopped,
   require_restored_state(options);
   Membership members;
   try {
-    members = check_the_others(options, stopped, identity && identity->unused());
+    members = check_the_others(options, stopped.replicas, identity && identity->unused());
   } catch (const OthersLead&) {
     try {
       storage::refuse_if_vacated(disk, directory_options(options));
@@ -58,7 +59,10 @@ std::optional<Index> vouch(const Options& options, ReplicaSet stopped,
       return std::nullopt;
     throw;
   }
-  storage::VoterReaders readers = voter_readers(options);
+  storage::VoterReaders readers = voter_readers(options, [&](UnixMs log_time) {
+    if (short_log == storage::ShortLog::kAccept)
+      check_no_event_has_left(options, log_time, stopped.groups);
+  });
   if (options.replica < members.size()) {
     readers.by_peers = {members.since, members.members[options.replica].incarnation};
   }
