@@ -617,6 +617,10 @@ paths:
           in: query
           description: The file's, such as `windows-1252` or `utf-16`
           schema: {type: string, default: utf-8}
+        - name: ignore
+          in: query
+          description: Headings of columns that say nothing about the sale, with commas between them
+          schema: {type: string}
       requestBody:
         required: true
         content: {text/csv: {schema: {type: string}}}
@@ -738,6 +742,7 @@ paths:
         - $ref: "#/components/parameters/Confirm"
         - {name: default_price, in: query, schema: {$ref: "#/components/schemas/Money"}}
         - {name: encoding, in: query, schema: {type: string, default: utf-8}}
+        - {name: ignore, in: query, schema: {type: string}}
       requestBody:
         required: true
         content: {text/csv: {schema: {type: string}}}

@@ -760,12 +760,12 @@ _create_series = Route(name='create_series', method='POST', path=['/v1/series'],
     body='application/json', parts=[], keyed=True, batched=True)
 _import_event = Route(name='import_event', method='POST', path=['/v1/imports'], query=['name',
     'expected_demand', 'group', 'series', 'max_per_buyer', 'hold_ms', 'max_hold_ms', 'opens_at',
-    'closes_at', 'default_price', 'decimals', 'encoding', 'prices'], body='text/csv', parts=[],
-    keyed=True, batched=False)
+    'closes_at', 'default_price', 'decimals', 'encoding', 'ignore', 'prices'], body='text/csv',
+    parts=[], keyed=True, batched=False)
 _import_event_dry_run = Route(name='import_event_dry_run', method='POST',
     path=['/v1/imports?dry_run=true'], query=['name', 'expected_demand', 'group', 'series',
     'max_per_buyer', 'hold_ms', 'max_hold_ms', 'opens_at', 'closes_at', 'default_price', 'decimals',
-    'encoding', 'prices'], body='text/csv', parts=[], keyed=True, batched=False)
+    'encoding', 'ignore', 'prices'], body='text/csv', parts=[], keyed=True, batched=False)
 _amend_event = Route(name='amend_event', method='POST', path=['/v1/events/', '/amend'], query=[],
     body='application/json', parts=[], keyed=True, batched=True)
 _rename_event = Route(name='rename_event', method='POST', path=['/v1/events/', '/rename'], query=[],
@@ -776,11 +776,11 @@ _add_seats_dry_run = Route(name='add_seats_dry_run', method='POST', path=['/v1/e
     '/seats?dry_run=true'], query=['only_new', 'confirm'], body='application/json', parts=[],
     keyed=True, batched=True)
 _import_seats = Route(name='import_seats', method='POST', path=['/v1/events/', '/imports'],
-    query=['only_new', 'confirm', 'default_price', 'encoding', 'prices'], body='text/csv', parts=[],
-    keyed=True, batched=False)
+    query=['only_new', 'confirm', 'default_price', 'encoding', 'ignore', 'prices'], body='text/csv',
+    parts=[], keyed=True, batched=False)
 _import_seats_dry_run = Route(name='import_seats_dry_run', method='POST', path=['/v1/events/',
-    '/imports?dry_run=true'], query=['only_new', 'confirm', 'default_price', 'encoding', 'prices'],
-    body='text/csv', parts=[], keyed=True, batched=False)
+    '/imports?dry_run=true'], query=['only_new', 'confirm', 'default_price', 'encoding', 'ignore',
+    'prices'], body='text/csv', parts=[], keyed=True, batched=False)
 _set_aside = Route(name='set_aside', method='POST', path=['/v1/events/', '/channels/', ''],
     query=[], body='application/json', parts=[], keyed=True, batched=True)
 _open_channel = Route(name='open_channel', method='POST', path=['/v1/events/', '/channels/',
@@ -1019,8 +1019,8 @@ class Operations:
         self, *, csv: str | bytes, name: str, expected_demand: int = ABSENT, group: int = ABSENT,
         series: str = ABSENT, max_per_buyer: int = ABSENT, hold_ms: int = ABSENT, max_hold_ms: int =
         ABSENT, opens_at: Time = ABSENT, closes_at: Time = ABSENT, default_price: Money = ABSENT,
-        decimals: int = ABSENT, encoding: str = ABSENT, prices: dict[str, Money] = ABSENT, key: str
-        | None = None, timeout: float | None = None
+        decimals: int = ABSENT, encoding: str = ABSENT, ignore: str = ABSENT, prices: dict[str,
+        Money] = ABSENT, key: str | None = None, timeout: float | None = None
     ) -> Request[CreatedAnswer]:
         """Create an event from a venue's spreadsheet. The file has one line for each seat, or for
         each run of seats. A parameter `price.TIER` sets the price of that tier, in minor units."""
@@ -1028,15 +1028,15 @@ class Operations:
             expected_demand, "group": group, "series": series, "max_per_buyer": max_per_buyer,
             "hold_ms": hold_ms, "max_hold_ms": max_hold_ms, "opens_at": opens_at, "closes_at":
             closes_at, "default_price": default_price, "decimals": decimals, "encoding": encoding,
-            "prices": prices}, timeout, key)
+            "ignore": ignore, "prices": prices}, timeout, key)
 
     @operation
     def import_event_dry_run(
         self, *, csv: str | bytes, name: str, expected_demand: int = ABSENT, group: int = ABSENT,
         series: str = ABSENT, max_per_buyer: int = ABSENT, hold_ms: int = ABSENT, max_hold_ms: int =
         ABSENT, opens_at: Time = ABSENT, closes_at: Time = ABSENT, default_price: Money = ABSENT,
-        decimals: int = ABSENT, encoding: str = ABSENT, prices: dict[str, Money] = ABSENT, key: str
-        | None = None, timeout: float | None = None
+        decimals: int = ABSENT, encoding: str = ABSENT, ignore: str = ABSENT, prices: dict[str,
+        Money] = ABSENT, key: str | None = None, timeout: float | None = None
     ) -> Request[DryRunAnswer]:
         """Changes nothing, and only checks: Create an event from a venue's spreadsheet. The file
         has one line for each seat, or for each run of seats. A parameter `price.TIER` sets the
@@ -1045,7 +1045,7 @@ class Operations:
             expected_demand, "group": group, "series": series, "max_per_buyer": max_per_buyer,
             "hold_ms": hold_ms, "max_hold_ms": max_hold_ms, "opens_at": opens_at, "closes_at":
             closes_at, "default_price": default_price, "decimals": decimals, "encoding": encoding,
-            "prices": prices}, timeout, key)
+            "ignore": ignore, "prices": prices}, timeout, key)
 
     @operation
     def amend_event(
@@ -1100,27 +1100,27 @@ class Operations:
     @operation
     def import_seats(
         self, event: str, *, csv: str | bytes, only_new: bool = ABSENT, confirm: Decimal | int =
-        ABSENT, default_price: Money = ABSENT, encoding: str = ABSENT, prices: dict[str, Money] =
-        ABSENT, key: str | None = None, timeout: float | None = None
+        ABSENT, default_price: Money = ABSENT, encoding: str = ABSENT, ignore: str = ABSENT, prices:
+        dict[str, Money] = ABSENT, key: str | None = None, timeout: float | None = None
     ) -> Request[Amended]:
         """The same from a spreadsheet. A tier that the event has needs no price. A parameter
         `price.TIER` replaces the file's price of that tier, in minor units."""
         return Request(_import_seats, [event], {"csv": csv, "only_new": only_new, "confirm":
-            confirm, "default_price": default_price, "encoding": encoding, "prices": prices},
-            timeout, key)
+            confirm, "default_price": default_price, "encoding": encoding, "ignore": ignore,
+            "prices": prices}, timeout, key)
 
     @operation
     def import_seats_dry_run(
         self, event: str, *, csv: str | bytes, only_new: bool = ABSENT, confirm: Decimal | int =
-        ABSENT, default_price: Money = ABSENT, encoding: str = ABSENT, prices: dict[str, Money] =
-        ABSENT, key: str | None = None, timeout: float | None = None
+        ABSENT, default_price: Money = ABSENT, encoding: str = ABSENT, ignore: str = ABSENT, prices:
+        dict[str, Money] = ABSENT, key: str | None = None, timeout: float | None = None
     ) -> Request[AddedAnswer]:
         """Changes nothing, and only checks: The same from a spreadsheet. A tier that the event has
         needs no price. A parameter `price.TIER` replaces the file's price of that tier, in minor
         units."""
         return Request(_import_seats_dry_run, [event], {"csv": csv, "only_new": only_new, "confirm":
-            confirm, "default_price": default_price, "encoding": encoding, "prices": prices},
-            timeout, key)
+            confirm, "default_price": default_price, "encoding": encoding, "ignore": ignore,
+            "prices": prices}, timeout, key)
 
     @operation
     def set_aside(

@@ -917,13 +917,15 @@ export interface ImportEventFields extends WriteOptions {
   decimals?: number;
   /** The file's, such as `windows-1252` or `utf-16` */
   encoding?: string;
+  /** Headings of columns that say nothing about the sale, with commas between them */
+  ignore?: string;
   /** Each `price.TIER`, by the tier's name */
   prices?: Record<string, Money>;
 }
 const importEvent: Route = {name: "importEvent", method: "POST", path: ["/v1/imports"], query:
   ["name", "expected_demand", "group", "series", "max_per_buyer", "hold_ms", "max_hold_ms",
-  "opens_at", "closes_at", "default_price", "decimals", "encoding", "prices"], body: "text/csv",
-  parts: [], keyed: true, batched: false};
+  "opens_at", "closes_at", "default_price", "decimals", "encoding", "ignore", "prices"], body:
+  "text/csv", parts: [], keyed: true, batched: false};
 
 export interface ImportEventDryRunFields extends WriteOptions {
   csv: string | Uint8Array;
@@ -942,13 +944,15 @@ export interface ImportEventDryRunFields extends WriteOptions {
   decimals?: number;
   /** The file's, such as `windows-1252` or `utf-16` */
   encoding?: string;
+  /** Headings of columns that say nothing about the sale, with commas between them */
+  ignore?: string;
   /** Each `price.TIER`, by the tier's name */
   prices?: Record<string, Money>;
 }
 const importEventDryRun: Route = {name: "importEventDryRun", method: "POST", path:
   ["/v1/imports?dry_run=true"], query: ["name", "expected_demand", "group", "series",
   "max_per_buyer", "hold_ms", "max_hold_ms", "opens_at", "closes_at", "default_price", "decimals",
-  "encoding", "prices"], body: "text/csv", parts: [], keyed: true, batched: false};
+  "encoding", "ignore", "prices"], body: "text/csv", parts: [], keyed: true, batched: false};
 
 export interface AmendEventFields extends WriteOptions {
   payload?: Payload;
@@ -1008,12 +1012,13 @@ export interface ImportSeatsFields extends WriteOptions {
   confirm?: Decimal | bigint | number;
   default_price?: Money;
   encoding?: string;
+  ignore?: string;
   /** Each `price.TIER`, by the tier's name */
   prices?: Record<string, Money>;
 }
 const importSeats: Route = {name: "importSeats", method: "POST", path: ["/v1/events/", "/imports"],
-  query: ["only_new", "confirm", "default_price", "encoding", "prices"], body: "text/csv", parts:
-  [], keyed: true, batched: false};
+  query: ["only_new", "confirm", "default_price", "encoding", "ignore", "prices"], body: "text/csv",
+  parts: [], keyed: true, batched: false};
 
 export interface ImportSeatsDryRunFields extends WriteOptions {
   csv: string | Uint8Array;
@@ -1024,12 +1029,13 @@ export interface ImportSeatsDryRunFields extends WriteOptions {
   confirm?: Decimal | bigint | number;
   default_price?: Money;
   encoding?: string;
+  ignore?: string;
   /** Each `price.TIER`, by the tier's name */
   prices?: Record<string, Money>;
 }
 const importSeatsDryRun: Route = {name: "importSeatsDryRun", method: "POST", path: ["/v1/events/",
-  "/imports?dry_run=true"], query: ["only_new", "confirm", "default_price", "encoding", "prices"],
-  body: "text/csv", parts: [], keyed: true, batched: false};
+  "/imports?dry_run=true"], query: ["only_new", "confirm", "default_price", "encoding", "ignore",
+  "prices"], body: "text/csv", parts: [], keyed: true, batched: false};
 
 export interface SetAsideFields extends WriteOptions {
   seats?: SeatLabels;

@@ -175,7 +175,8 @@ class Operations(ClusterTest):
 
     def import_venue(self) -> None:
         sheet = "\ufeffSECTION;Row;Seat;Tier;Note\r\nS;A;1;Top seat;x\r\nS;A;2;Top seat;\r\n"
-        path = "/v1/imports?name=imported&price.Top+seat=900&opens_at=2999-01-01T00:00:00%2B01:00"
+        path = ("/v1/imports?name=imported&ignore=note&price.Top+seat=900"
+                "&opens_at=2999-01-01T00:00:00%2B01:00")
         dry = self.operator.post(f"{path}&dry_run=true", sheet.encode())
         self.assertEqual((dry["seats"], dry["ignored_columns"]), (2, ["Note"]))
         self.assertEqual(dry["tiers"], [{"name": "Top seat", "price": 900}])

@@ -4,56 +4,17 @@
 namespace tessera::manifest {
 namespace {
 
-TEST(Columns, OneThatIsNotReadMustAgreeWithThoseThatAre) {
-  for (const std::string text : {
-           "Low seat,High seat,Quantity\nS,A,1,9,5",
-           "Seat start,Seat end,Count\nS,A,20,1,20",
-           "Start,End,Count\nS,A,1,9,5",
-           "SeatFrom,SeatThru,Qty\nS,A,1,9,5",
-           "First seat,Last seat no.,Count\nS,A,2,10,5",
-           "First seat,Last seat,Total seats\nS,A,1,9,5",
-           "First seat,Last seat,Seats\nS,A,1,9,5",
-           "First seat,Count,Qty\nS,A,1,9,5",
-           "From,To,Total\nS,A,1,9,5",
-           "From,To,Places\nS,A,1,9,5",
-           "From,To,Odd/Even\nS,A,1,9,odd",
-           "From,To,Seat step\nS,A,1,9,2",
-           "From,To,Except\nS,A,1,20,13",
-           "Seat,Seats\nS,A,1,1-20",
-           "Seat,Seats in row\nS,A,1,20",
-           "Seat,Seat name\nS,A,1,14",
-           "Seat,Row letter\nS,1,1,A",
-           "Seat,Row to\nS,A,1,F",
-           "Seat,Price,Face value\nS,A,1,2.50,59.50",
-           "Seat,Price,Ticket price\nS,A,1,,59.50",
-           "Seat,Price (net),Ticket price\nS,A,1,50.00,59.50",
-           "Seat,Price (EUR),Price CHF\nS,A,1,50.00,48.00",
-           "Seat,price_net,price_total\nS,A,1,50.00,59.50",
-           "Seat,Price adult,Price minor\nS,A,1,49.00,25",
-           "Seat,Accessible,Wheelchair\nS,A,1,no,yes",
-           "Capacity,Standing places\nS,,500,200",
-       }) {
-    EXPECT_SAYS("Section,Row," + text, "does not agree with") << text;
-  }
-  for (const std::string text : {
-           "Low seat,High seat,Quantity\nS,A,1,2,2",
-           "First seat,Last seat,Total seats\nS,A,1,2,2",
-           "Seat,Seats in row\nS,A,1,2\nS,A,2,2",
-           "From,To,Side,Except,Total\nS,A,1,2,Left,,99.00",
-           "Seat,Seat name,Start\nS,A,1,A1,19:30\nS,A,2,A2,19:30",
-           "Seats,Price,Face value,Total price,Price band\nS,A,1-2,5.50,5.5,11.00,3",
-       }) {
-    EXPECT_EQ(runs_of("Section,Row," + text), "1 2") << text;
-  }
-}
-
 TEST(Columns, AVagueHeadingIsTheSeatsOnlyWhereNothingElseCouldBe) {
-  for (const char* text : {"No.,Section,Row,Seat ID\n1,S,A,7", "Section,Row,No.,Seat code\nS,A,1,7",
-                           "Section,Row,Nr,Platz\nS,A,1,7", "No.,Section,Row\n1,S,A",
+  for (const char* text : {"No.,Section,Row,Seat ID\n1,S,A,7", "No.,Section,Row\n1,S,A",
                            "Section,Row,No.\nS,A,1\nS,B,3\nS,A,2"}) {
     EXPECT_SAYS(text, "to \"seat\"") << text;
   }
-  EXPECT_EQ(runs_of("Section,Row,No.,Seat type\nS,A,1,x\nS,A,2,x\nS,B,1,y"), "1 2|1");
+  for (const char* text : {"Section,Row,No.,Seat code\nS,A,1,7", "Section,Row,Nr,Platz\nS,A,1,7"})
+    EXPECT_SAYS(text, "does not read") << text;
+  EXPECT_EQ(
+      runs_of("Section,Row,No.,Seat type\nS,A,1,x\nS,A,2,x\nS,B,1,y", ignoring({"Seat type"})),
+      "1 2|1");
+  EXPECT_SAYS("Section,Row,Seat (odd),Quantity\nS,A,1,5", "every other seat");
 }
 
 TEST(Remarks, OnlyThoseKnownToBeHarmlessPass) {
@@ -160,6 +121,13 @@ TEST(Currencies, HaveTheDecimalsOfIso4217) {
   }
 }
 
+TEST(Currencies, NewAndWithdrawnOnesAreKnown) {
+  for (const std::string code : {"XCG", "ZWG"})
+    EXPECT_EQ(load(headed("Price (" + code + ")", "49.50")).tiers.at(0).price, 4950U);
+  for (const std::string code : {"ITL", "ESP", "BEF", "TRL"})
+    EXPECT_SAYS(headed("Price (" + code + ")", "4950"), "has 0 decimals");
+}
+
 TEST(Currencies, MayStandBesideAnAmount) {
   for (const char* price : {"CHF 49.50", "49,50 zł", "₹49.50", "49.50 EUR", "R$ 49,50", "49,50 kr"})
     EXPECT_EQ(load(headed("Price", price)).tiers.at(0).price, 4950U) << price;
@@ -205,53 +173,6 @@ TEST(Totals, ANamedRowMayBeAsLongAsABox) {
 TEST(Totals, ALoneNumberedRowAsLongAsASectionNeedsALineForEachSeat) {
   EXPECT_SAYS("Section,Row,From,To\nBox,A,1,4\nBox,B,1,4\nGallery,5,1,8", "looks like a total");
   EXPECT_EQ(problems("Section,Row,Seat\nBox,A,1\nBox,B,1\nGallery,5,1\nGallery,5,2"), "");
-}
-
-TEST(Rivals, NoSeatSellsThatAColumnRulesOut) {
-  for (const std::string rest :
-       {"Except\nS,A,1,13,13", "Missing seats\nS,A,1,13,13", "Excluded seats\nS,A,1,13,1-13",
-        "Removed seats\nS,A,1,13,5", "Odd/even\nS,A,1,13,O", "Numbering\nS,A,1,13,alternate",
-        "Numbering\nS,A,1,13,ungerade", "Odd only\nS,A,1,13,yes", "Step size\nS,A,1,13,2",
-        "Step,Odd/even\nS,A,1,13,2,even"}) {
-    EXPECT_SAYS("Section,Row,From,To," + rest, "does not agree");
-  }
-  EXPECT_SAYS("Section,Row,Seat (odd),Quantity\nS,A,1,5", "every other seat");
-  EXPECT_EQ(runs_of("Section,Row,From,To,Odd only,Numbering\nS,A,1,3,no,consecutive"), "1 2 3");
-}
-
-TEST(Rivals, AnEventTakesItsOwnFileWithASecondPrice) {
-  const std::string lines = "\nS,A,1,,40.00,20\nFloor,,,9,30.00,15\n";
-  const api::Manifest event =
-      import_csv("Section,Row,Seat,Capacity,Price,Note" + lines, {}).manifest;
-  const auto doubts = [&](const std::string& more) {
-    return import_csv("Section,Row,Seat,Capacity,Price,Child price" + lines + more,
-                      options_for_adding_to(event))
-        .problems.size();
-  };
-  EXPECT_EQ(doubts(""), 0U);
-  EXPECT_EQ(doubts("S,A,2,,40.00,20"), 0U);
-  EXPECT_EQ(doubts("S,A,2,,50.00,20"), 1U);
-  EXPECT_EQ(doubts("S,B,1,,40.00,20"), 1U);
-  EXPECT_EQ(doubts("S,A,2,,30.00,40"), 1U);  // The floor's price.
-  EXPECT_FALSE(import_csv("Section,Capacity,Price,Face value\nFloor,12,40.00,30.00",
-                          options_for_adding_to(event))
-                   .problems.empty());
-}
-
-TEST(Rivals, AStepToClimbIsNoStepBetweenSeats) {
-  const auto with = [](const std::string& heading, const std::string& cell) {
-    return problems("Section,Row,From,To," + heading + "\nS,A,1,9," + cell);
-  };
-  for (const char* heading : {"Step-free access", "Step free", "Step access"})
-    EXPECT_EQ(with(heading, "Yes"), "");
-  EXPECT_EQ(with("Step height", "15"), "");
-  EXPECT_NE(with("Step size", "2"), "");
-}
-
-TEST(Rivals, ANameOrAColourIsNoPrice) {
-  EXPECT_EQ(problems("Section,Row,Seat,Price,Price description,Price colour,Price "
-                     "point\nS,A,1,40,Band 1,#FF0000,P1"),
-            "");
 }
 
 }  // namespace

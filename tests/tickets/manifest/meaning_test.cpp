@@ -247,7 +247,7 @@ TEST(Meaning, NoCellIsDroppedUnsaid) {
        }) {
     EXPECT_SAYS(text, cause);
   }
-  EXPECT_EQ(runs_of("section,row,seat,price,gate\nS,A,1,49,50"), "1");
+  EXPECT_EQ(runs_of("section,row,seat,price,gate\nS,A,1,49,50", ignoring({"gate"})), "1");
   const Import numbered = import_csv(",section,row,seat,price\n0,S,A,1,5\n1,S,A,2,5");
   EXPECT_TRUE(numbered.problems.empty());
   EXPECT_EQ(numbered.ignored_columns, Labels{"column 1, which has no heading"});
@@ -288,7 +288,8 @@ TEST(Meaning, NotesAndNamesMayHaveCommasLinesAndQuotationMarks) {
 
 TEST(Meaning, AFurtherHeaderMayHaveDigits) {
   const std::string start = "Section,Row,Seat,Tier\nS,A,1,\n";
-  EXPECT_EQ(runs_of(start + "Section,Row,Seat,Tier 2031\nT,A,1,Gold"), "1|1");
+  EXPECT_EQ(runs_of(start + "Section,Row,Seat,Tier 2031\nT,A,1,Gold", ignoring({"Tier 2031"})),
+            "1|1");
   EXPECT_SAYS(start + "Section,Row,2031,Seat\nT,A,x,1", "line 3: this could be a further header");
   EXPECT_EQ(load("Section,Row,Capacity\nZone,Standing,50").pools.size(), 1U);
 }
@@ -353,7 +354,10 @@ TEST(Meaning, ANumberThatItsCommaSplitIsRefused) {
         << text << said;
   }
   for (const std::string gross : {"104.5", "104.50", "104", "99 €"})
-    EXPECT_EQ(load("Section,Row,Seat,Price,Gross\nS,A,1,95," + gross).tiers.at(0).price, 9500U);
+    EXPECT_EQ(load("Section,Row,Seat,Price,Gross\nS,A,1,95," + gross, ignoring({"Gross"}))
+                  .tiers.at(0)
+                  .price,
+              9500U);
   EXPECT_EQ(load("Section,Capacity,Price\nBox,8,250\nFloor,500,120").pools.at(0).capacity, 8U);
   EXPECT_EQ(load("Section,Capacity,Price\nBox,8.00,250\nFloor,500").pools.at(0).capacity, 8U);
 }
@@ -454,7 +458,6 @@ TEST(Headings, OrdinaryOnesLoad) {
            "section_name,row_name,seat_num,num_seats,last_seat\nS,A,1,2,2",
            "section_name,row_name,seat_num,num_seats,last_seat\nS,A,1,1,1\nS,A,2,1,2",
            "Area,Row,Start,End\nS,A,1,2",
-           "No.,Block,Section,Row,Seat,Seats,End\n8,x,S,A,1,2,North\n9,x,S,A,2,2,North",
        }) {
     EXPECT_EQ(load(text).sections, (std::vector<api::Section>{{"S", {{"A", 0, {"1", "2"}}}}}))
         << text;
@@ -465,8 +468,11 @@ TEST(Headings, AVagueOneDisplacesNoRun) {
   for (const char* text :
        {"No.,Section,Row,Seats\n7,S,A,1-3", "Section,Row,Seat,Seat end\nS,A,1,3",
         "Section,Row,Seat numbers,Number\nS,A,1-3,3", "Nr,Section,Row,Start,End\n7,S,A,1,3"}) {
-    EXPECT_EQ(runs_of(text), "1 2 3") << text;
+    EXPECT_EQ(runs_of(text, as_advised(text)), "1 2 3") << text;
   }
+  EXPECT_EQ(runs_of("No.,Block,Section,Row,Seat,Seats,End\n8,x,S,A,1,2,North\n9,x,S,A,2,2,North",
+                    ignoring({"No.", "Seats", "End"})),
+            "1 2");
   EXPECT_SAYS("No.,Section,Row,Number of seats\n7,S,A,3", "the header has no seat column");
 }
 

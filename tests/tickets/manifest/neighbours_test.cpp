@@ -29,7 +29,7 @@ TEST(Neighbours, SeatsOfTwoBlocksSidesOrLevelsStayApart) {
     const Import import = import_csv(with(heading), {.default_price = 100});
     EXPECT_EQ(import.older_readings, std::vector{load(with("Note"))}) << heading;
   }
-  EXPECT_EQ(runs_of(with("Door")), "1 2 3 4|1 2");
+  EXPECT_EQ(runs_of(with("Door"), ignoring({"Door"})), "1 2 3 4|1 2");
 }
 
 TEST(Neighbours, ACountWithSeatsLeftOutIsNoSide) {

@@ -213,7 +213,9 @@ TEST(Venues, AreImportedExactlyOrRefused) {
     ASSERT_FALSE(HasFailure()) << "seed " << seed << '\n' << plain;
 
     const std::string text = author.write_freely(venue);
-    const Import import = import_csv(text);
+    ImportOptions options = as_advised(text);
+    options.default_price.reset();
+    const Import import = import_csv(text, options);
     if (!import.problems.empty()) continue;
     ++loaded;
     expect_true(import.manifest, venue, author);
@@ -259,7 +261,6 @@ BlockRow draw_blocks(Dice& dice, int blocks, bool labels_jump) {
 struct AisleColumn {
   std::string heading;
   std::function<std::string(const BlockSeat&)> cell;
-  bool marks_only_ends = true;  // Of blocks, or says the same of all their seats.
 };
 
 AisleColumn draw_aisle_column(Dice& dice) {
@@ -273,54 +274,54 @@ AisleColumn draw_aisle_column(Dice& dice) {
        [=](Seat seat) { return flag(seat.nearest() == 0); }},
       {"Aisle after", [=](Seat seat) { return flag(seat.right == 0); }},
       {"Aisle before", [=](Seat seat) { return flag(seat.left == 0); }},
-      {"Seat after aisle", [=](Seat seat) { return flag(seat.left == 0); }, false},
+      {"Seat after aisle", [=](Seat seat) { return flag(seat.left == 0); }},
       {dice.pick({"Aisle left,Aisle right", "Aisle right,Aisle left", "Aisle,Aisle"}),
        [=](Seat seat) { return flag(seat.left == 0) + ',' + flag(seat.right == 0); }},
       {"Seat type", [](Seat seat) { return seat.nearest() == 0 ? "Aisle" : "Standard"; }},
       {"Aisle surcharge", [](Seat seat) { return seat.nearest() == 0 ? "5.00" : "0.00"; }},
       {dice.pick({"Aisle", "Entry aisle"}),
        [](Seat seat) { return std::to_string(seat.block + 2); }},
-      {"Near aisle", [=](Seat seat) { return flag(seat.nearest() < 2); }, false},
-      {"Seats from aisle", [](Seat seat) { return std::to_string(seat.nearest() + 1); }, false},
-      {"Aisle seat", [](Seat seat) { return seat.nearest() == 0 ? "Aisle" : "Inner"; }, false},
-      {"Aisle seat", [](Seat seat) { return seat.nearest() == 0 ? "Tak" : "Nie"; }, false},
+      {"Near aisle", [=](Seat seat) { return flag(seat.nearest() < 2); }},
+      {"Seats from aisle", [](Seat seat) { return std::to_string(seat.nearest() + 1); }},
+      {"Aisle seat", [](Seat seat) { return seat.nearest() == 0 ? "Aisle" : "Inner"; }},
+      {"Aisle seat", [](Seat seat) { return seat.nearest() == 0 ? "Tak" : "Nie"; }},
   };
   return columns[dice.below(columns.size())];
 }
 
-std::string write_blocks(const BlockRow& row, const AisleColumn& column, bool names_blocks) {
-  std::string text = "Section,Row,Seat,Price,Block," + column.heading;
+std::string write_blocks(const BlockRow& row, const AisleColumn& column, bool states_runs) {
+  std::string text = "Section,Row,Seat,Price,Run," + column.heading;
   for (const BlockSeat& seat : row) {
-    text += fmt::format("\nS,A,{},{},{},{}", seat.number, seat.price, names_blocks ? seat.block : 0,
-                        column.cell(seat));
+    text += fmt::format("\nS,A,{},{},{},{}", seat.number, seat.price,
+                        states_runs ? fmt::format("r{}", seat.block) : "", column.cell(seat));
   }
   return text;
 }
 
-// A file with a column about aisles has the runs of one that names each seat's block.
+// Even for a caller who pastes the printed flag unread, a file with a column about aisles has the
+// runs of one that states them, or is refused. One that states them always loads.
 TEST(Venues, HaveExactlyTheirAislesOrAreRefused) {
   constexpr uint32_t kSeeds = 10'000;
-  size_t parted_by_marks = 0;
+  size_t loaded = 0;
   for (uint32_t seed = 1; seed <= kSeeds && !HasFailure(); ++seed) {
     Dice dice(seed);
     const int blocks = 1 + dice.below(4);
     const bool labels_jump = dice.chance(20);
-    const bool names_blocks = dice.chance(20);
+    const bool states_runs = dice.chance(20);
     BlockRow row = draw_blocks(dice, blocks, labels_jump);
     const AisleColumn column = draw_aisle_column(dice);
-    const bool is_sorted = dice.chance(20);
-    if (is_sorted) std::ranges::stable_sort(row, {}, &BlockSeat::price);
+    if (dice.chance(20)) std::ranges::stable_sort(row, {}, &BlockSeat::price);
 
-    const std::string text = write_blocks(row, column, names_blocks);
-    const bool shows_blocks = blocks == 1 || labels_jump || names_blocks;
-    const bool must_load = shows_blocks && column.marks_only_ends && !is_sorted;
-    if (!must_load && !problems(text).empty()) continue;
-    parted_by_marks += shows_blocks ? 0 : 1;
+    const std::string text = write_blocks(row, column, states_runs);
+    const ImportOptions options = as_advised(text);
+    if (!states_runs && !problems(text, options).empty()) continue;
+    ++loaded;
     const AisleColumn none{"Note", [](const BlockSeat&) { return ""; }};
-    EXPECT_EQ(runs_of(text), runs_of(write_blocks(row, none, true))) << "seed " << seed << '\n'
-                                                                     << text;
+    EXPECT_EQ(runs_of(text, options), runs_of(write_blocks(row, none, true)))
+        << "seed " << seed << '\n'
+        << text;
   }
-  EXPECT_GT(parted_by_marks, kSeeds / 10);
+  EXPECT_GT(loaded, kSeeds / 5);
 }
 
 }  // namespace

@@ -25,6 +25,7 @@ struct CreateFlags {
   std::vector<std::string> prices;
   std::optional<unsigned> decimals;
   std::string encoding = manifest::ImportOptions{}.encoding;
+  std::vector<std::string> ignore;
   uint32_t max_per_buyer = 0;
   Duration hold_time = std::chrono::milliseconds(api::Terms{}.hold_ms);
   Duration max_hold_time{};
@@ -80,6 +81,7 @@ manifest::Import grid_of(const CreateFlags& flags, const manifest::ImportOptions
 manifest::Import import_of(const CreateFlags& flags, manifest::ImportOptions options) {
   try {
     options.encoding = flags.encoding;
+    options.ignored_columns = flags.ignore;
     read_prices(flags, options);
     if (!flags.grid.empty()) return grid_of(flags, options);
     if (flags.csv.empty()) throw json::Error("give --csv or --grid");
@@ -189,9 +191,16 @@ void accept_if_repeated(SaleSession& session, const std::string& name, manifest:
       client->call({.command = api::FindEvent{name}, .timeout = session.timeout()});
   if (!found.result) session.report(found, errors_in(import.problems));
   const auto* entry = found.get<api::EventEntry>();
-  const client::PackedEvent event =
-      client::pack_event({.manifest = import.manifest, .older_readings = import.older_readings});
-  if (entry != nullptr && is_repeat_of(event, *entry)) import.problems.clear();
+  if (entry == nullptr || entry->retired) return;
+  const client::PackedEvent event = client::pack_event({.name = name,
+                                                        .manifest = import.manifest,
+                                                        .older_readings = import.older_readings,
+                                                        .origin = import.origin});
+  if (is_repeat_of(event, *entry)) return import.problems.clear();
+  const client::Reply asked =
+      client->call({.command = asking_if_repeated(event), .timeout = session.timeout()});
+  if (!asked.result) session.report(asked, errors_in(import.problems));
+  if (asked.outcome == client::Outcome::kDone) import.problems.clear();
 }
 
 std::string name_of(const CreateFlags& flags) {
@@ -259,6 +268,12 @@ CLI::Option* add_sheet_flags(CLI::App& command, CreateFlags& flags) {
       ->allow_extra_args(false);
   command.add_option("--encoding", flags.encoding, "The spreadsheet's, such as windows-1252")
       ->capture_default_str()
+      ->needs(csv);
+  command
+      .add_option("--ignore", flags.ignore,
+                  "Columns that say nothing about the sale, as notes,door")
+      ->delimiter(',')
+      ->allow_extra_args(false)
       ->needs(csv);
   return csv;
 }

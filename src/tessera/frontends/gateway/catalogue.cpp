@@ -1,6 +1,7 @@
 #include "tessera/frontends/gateway/catalogue.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include "tessera/compat/client/origins.h"
@@ -85,6 +86,7 @@ Draft read_csv(const Call& call) {
     if (query.has("decimals")) options.decimals = query.number<unsigned>("decimals");
   }
   options.encoding = query.text_or("encoding", options.encoding);
+  options.ignored_columns = absl::StrSplit(std::string(query.text_or("ignore", "")), ',');
   if (query.has("default_price")) options.default_price = query.number<api::Money>("default_price");
   for (const auto& parameter : call.query.get_object()) {
     const std::string_view name = parameter.key();
@@ -185,13 +187,24 @@ void create(const SharedCall& call, Creation creation) {
 }
 
 void repeat_or_refuse(const SharedCall& call, const std::shared_ptr<BadFile>& bad) {
+  const auto repeat = [call, bad] {
+    create(call, {std::move(*bad->as_before), bad->draft.series});
+  };
+  const auto give_up = [call, bad](const client::Reply& last, bool has_name) {
+    if (!last.result) call->take_for_retry();
+    call->exchange->respond(refuse(*call, bad->draft, has_name || !last.result));
+  };
+  const auto on_asked = [=](client::Reply&& asked) {
+    asked.outcome == client::Outcome::kDone ? repeat() : give_up(asked, true);
+  };
   call->services.operators->submit(
-      {.command = api::FindEvent{bad->draft.event.name}}, [call, bad](client::Reply&& found) {
+      {.command = api::FindEvent{bad->draft.event.name}}, [=](client::Reply&& found) {
         const auto* entry = found.get<api::EventEntry>();
-        if (entry != nullptr && bad->as_before && client::is_repeat_of(*bad->as_before, *entry))
-          return create(call, {std::move(*bad->as_before), bad->draft.series});
-        if (!found.result) call->take_for_retry();
-        call->exchange->respond(refuse(*call, bad->draft, entry != nullptr || !found.result));
+        if (entry == nullptr || entry->retired || !bad->as_before)
+          return give_up(found, entry != nullptr);
+        if (client::is_repeat_of(*bad->as_before, *entry)) return repeat();
+        call->services.operators->submit({.command = asking_if_repeated(*bad->as_before)},
+                                         on_asked);
       });
 }
 

@@ -52,6 +52,12 @@ bool is_repeat_of(const PackedEvent& event, const api::EventEntry& entry) {
   return !entry.retired && (made_it(event) || std::ranges::any_of(event.older_readings, made_it));
 }
 
+api::Command asking_if_repeated(const PackedEvent& event) {
+  const api::ReserveEvent& own = event.reserve;
+  return api::ReserveEvent{
+      .name = own.name, .manifest = own.manifest, .digest = own.digest, .origin = own.origin};
+}
+
 std::string_view name_of(Outcome outcome) {
   constexpr std::array kNames{"done", "not_done", "unknown"};
   return kNames.at(static_cast<size_t>(outcome));

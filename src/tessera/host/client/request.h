@@ -63,6 +63,10 @@ struct PackedEvent {
 PackedEvent pack_event(NewEvent event);
 // Whether the entry is a live one that some reading of this event made.
 bool is_repeat_of(const PackedEvent& event, const api::EventEntry& entry);
+// Failing that, the catalogue knows whether the event that has the name came from the same file,
+// whatever the release that read it made of that. This command is done if so. Send it only for a
+// name that is taken, since it would reserve a free one.
+api::Command asking_if_repeated(const PackedEvent& event);
 
 // Its terms and prices are in the event's log, and its expected demand and name in the catalogue's.
 struct Amendment {

@@ -15,10 +15,6 @@
 namespace tessera::manifest {
 namespace {
 
-bool names_a_run(std::string_view cell) {
-  return !is_nothing(cell) && !among("no false", folded(cell));
-}
-
 // "C", "AC" and "12C" count in their last letter, and a word does not.
 std::optional<Counter> counting_letter_in(std::string_view label) {
   if (label.empty() || (label.size() > 2 && absl::ascii_isalpha(label[label.size() - 2])))
@@ -135,6 +131,10 @@ class Neighbours {
 };
 
 }  // namespace
+
+bool names_a_run(std::string_view cell) {
+  return !is_nothing(cell) && !among("no false", folded(cell));
+}
 
 std::vector<api::Row> runs_in(std::span<const Stretch> stretches,
                               std::span<const api::Row* const> present) {

@@ -17,6 +17,9 @@ struct Stretch {
   std::vector<size_t> part_starts;
 };
 
+// Of a cell in the column "run", where a dash or a no counts as empty.
+bool names_a_run(std::string_view cell);
+
 // The runs of a row, whose stretches are in the file's order. For an addition, `present` has the
 // event's runs of that row.
 std::vector<api::Row> runs_in(std::span<const Stretch> stretches,

@@ -210,6 +210,13 @@ api::Money parse_minor_price(std::string_view cell) {
                             quoted(cell)));
 }
 
+bool is_one_seat(const Line& line) {
+  const std::string_view last = line[Column::kLastSeat];
+  const std::string_view count = line[Column::kCount];
+  return !line[Column::kSeat].empty() && (last.empty() || last == line[Column::kSeat]) &&
+         (count.empty() || parse_count("count", count, api::kMaxSeats) == 1);
+}
+
 std::optional<std::string> doubt_about_run(const Line& line) {
   const auto [first, last] = ends_of(line);
   if (auto doubt = doubt_about_side(line, first, last)) return doubt;

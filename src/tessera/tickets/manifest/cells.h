@@ -29,6 +29,8 @@ std::string_view without_sign(std::string_view cell);
 // For a cell in minor units, such as "4950".
 api::Money parse_minor_price(std::string_view cell);
 
+// Exports with a line for each seat may still fill in its last seat and its count.
+bool is_one_seat(const Line& line);
 // For a run of several seats: why counting on from its first label could invent them, if it could.
 std::optional<std::string> doubt_about_run(const Line& line);
 // The labels from the line's first seat to its last, or as many as it counts.

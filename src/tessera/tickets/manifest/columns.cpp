@@ -1,14 +1,12 @@
 #include "tessera/tickets/manifest/columns.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 
-#include "tessera/tickets/manifest/aisle_words.h"
+#include "tessera/tickets/manifest/aisle_hints.h"
 #include "tessera/tickets/manifest/remarks.h"
 #include "tessera/tickets/manifest/text.h"
 
@@ -20,8 +18,6 @@ using Words = std::vector<std::string>;
 
 // A longer cell is a title or a note.
 constexpr size_t kMaxHeadingBytes = 200;
-// Each is looked at on every line.
-constexpr size_t kMaxRivals = 32;
 
 struct Names {
   Column column;
@@ -55,8 +51,6 @@ constexpr auto kNames = std::to_array<Names>({
 // These loose names need have nothing to do with seats: "No." may count the lines.
 constexpr std::string_view kVagueNames = "number num no nr end";
 
-// With one of these, a "step" is something to climb.
-constexpr std::string_view kOfStairs = "free access accessible accessibility height stair stairs";
 // Like the names for a section, these say in which part of the venue a seat is.
 constexpr std::string_view kPartsOfVenues = "level floor storey deck side wing part bay box table";
 
@@ -137,78 +131,13 @@ void settle_loose_names(std::vector<Heading>& all) {
   }
 }
 
-bool gives_seats(std::optional<Column> column) {
-  return column == kSeat || column == kSeatRange || column == kFirstSeat || column == kLastSeat ||
-         column == kCount || column == kStanding;
-}
-
-// As "No. seats" or "Row capacity". `key` is the heading's words, joined.
-bool names_a_size(const std::string& key) {
-  constexpr auto kSizes =
-      std::to_array<absl::string_view>({"seats", "places", "tickets", "capacity", "total", "qty",
-                                        "quantity", "rowlength", "rowsize"});
-  std::vector<std::pair<absl::string_view, absl::string_view>> known;
-  for (const absl::string_view word :
-       {"seating", "seat", "number", "num", "no", "nr", "of", "count", "row", "per", "in"})
-    known.emplace_back(word, "");
-  for (const absl::string_view word : kSizes) known.emplace_back(word, "");
-  return std::ranges::any_of(
-             kSizes, [&](absl::string_view word) { return absl::StrContains(key, word); }) &&
-         absl::StrReplaceAll(key, known).empty();
-}
-
-// What a heading that is none of our names could still be, as "Seat thru" or "Total seats".
-std::optional<Column> guess_at(std::string_view text) {
-  if (text.size() > kMaxHeadingBytes) return std::nullopt;
-  const Words words = words_of(text);
-  std::string key = absl::StrJoin(words, "");
-  // A line's second run may stand under "From 2" or "Seats.1".
-  key.erase(key.find_last_not_of("0123456789") + 1);
-  if (const Heading again = find_name({key});
-      has_digit(text) && !again.vague && gives_seats(again.column))
-    return again.column;
-  const auto says = [&](std::string_view part) { return key.find(part) != std::string::npos; };
-  if (says("price")) {
-    constexpr auto kKinds = std::to_array<std::string_view>(
-        {"code", "priceid", "band", "zone", "type", "level", "cat", "class", "group", "scale",
-         "name", "note", "tier", "date"});
-    if (std::ranges::any_of(kKinds, says) || names_a_charge(words)) return std::nullopt;
-    return std::ranges::any_of(words, is_minor_unit) ? kMinorPrice : kPrice;
-  }
-  if (names_an_aisle(text)) return kRun;
-  const std::string rest = absl::StrReplaceAll(key, {{"seatstep", "step"},
-                                                     {"seatstart", "start"},
-                                                     {"seatside", "side"},
-                                                     {"seats", ""},
-                                                     {"seat", ""},
-                                                     {"number", ""},
-                                                     {"num", ""},
-                                                     {"no", ""},
-                                                     {"nr", ""},
-                                                     {"inrow", "of"},
-                                                     {"perrow", "of"}});
-  if (among("first from start starting begin low lowest min firstof", rest)) return kFirstSeat;
-  if (among("last to upto thru through until end ending final high highest lastof", rest))
-    return kLastSeat;
-  if (rest == "max" && says("seat")) return says("seats") ? kCount : kLastSeat;
-  if (among("of total totalof count qty quantity", rest) && says("seat")) return kCount;
-  if (among("total places tickets", rest) || names_a_size(key)) return kCount;
-  if (among("oddeven evenodd oddoreven side step interval stride incr countby", rest) ||
-      says("numbering") || names_a_way_to_count(words_in_heading(text)) ||
-      has_any(words, "increment") || (has_any(words, "step") && !has_any(words, kOfStairs)))
-    return kStep;
-  if (names_exceptions(text) || names_presence(text)) return kSeatRange;
-  if (among("lastrow torow rowto endrow rowend rowthru", rest)) return kRow;
-  return std::nullopt;
-}
-
 bool names_a_part(std::string_view heading) {
   if (heading.size() > kMaxHeadingBytes) return false;
   Words words = words_of(heading.substr(0, heading.find_first_of("([")));
   std::erase_if(words, [](const std::string& word) {
     return among("name code id no nr number seat seating venue", word);
   });
-  if (words.empty() || names_an_aisle(heading)) return false;
+  if (words.empty() || mentions_an_aisle(heading)) return false;
   const auto is_part = [](std::string word) {
     if (word.starts_with("sub")) word.erase(0, 3);
     return among(kPartsOfVenues, word) || find_name({word}).column == kSection;
@@ -221,109 +150,9 @@ bool names_a_part(std::string_view heading) {
          std::ranges::all_of(words, is_hand);
 }
 
-// `named` is what the heading would mean on its own.
-std::optional<RivalColumn> rival_in(size_t at, std::string_view text, const Heading& named) {
-  if (!named.column) {
-    const std::optional<Column> guess = guess_at(text);
-    if (!guess) return std::nullopt;
-    return RivalColumn{at, *guess, folded(text).find("seat") == std::string::npos,
-                       guess == kRun ? read_aisle_heading(text) : AisleHeading{}};
-  }
-  // A second name for a section cannot double a seat, since each seat may be listed only once.
-  if (named.column == kSection || (named.column == kSeat && named.vague) ||
-      (is_price(named.column) && names_a_charge(named.remark))) {
-    return std::nullopt;
-  }
-  return RivalColumn{at, *named.column, named.vague || folded(text) == "start"};
-}
-
-// A vague name is the seat's only where a seat's would stand, and if no other heading could be it.
-std::optional<std::string> doubt_about_vague_seat(std::span<const std::string> headings,
-                                                  const std::vector<Heading>& all, size_t seat) {
-  constexpr std::string_view kAboutSeats =
-      "type kind class category status note notes view description attributes";
-  for (size_t at = 0; at < all.size(); ++at) {
-    const Words words = words_of(headings[at]);
-    const auto is_seat = [](const std::string& word) {
-      return word.find("seat") != std::string::npos ||
-             among("place chair position platz sitz sitzplatz siège asiento posto stoel", word);
-    };
-    if (all[at].column || std::ranges::none_of(words, is_seat) || among(kAboutSeats, words.back()))
-      continue;
-    return fmt::format(R"(the seats could be under {} or under {}; rename that one to "seat")",
-                       quoted(headings[seat]), quoted(headings[at]));
-  }
-  if (std::ranges::find(all, kRow, &Heading::column) < all.begin() + static_cast<ptrdiff_t>(seat))
-    return std::nullopt;
-  return fmt::format(
-      R"(the column {} could number the lines; if it has the seats, rename it to "seat")",
-      quoted(headings[seat]));
-}
-
 }  // namespace
 
 std::optional<Column> column_named(std::string_view cell) { return read_heading(cell).column; }
-
-std::vector<std::string> words_in_heading(std::string_view heading) {
-  std::string spaced;
-  for (const char letter : heading.substr(0, kMaxHeadingBytes)) {
-    if (absl::ascii_isupper(letter) && !spaced.empty() && absl::ascii_islower(spaced.back()))
-      spaced += ' ';
-    spaced += letter;
-  }
-  return words_of(absl::StrReplaceAll(folded(spaced),
-                                      {{"only", " only"}, {"nonconsecutive", "non consecutive"}}));
-}
-
-bool names_a_way_to_count(const std::vector<std::string>& words) {
-  return has_any(words,
-                 "odd odds even evens oddeven evenodd parity consecutive continuous sequential "
-                 "alternating") ||
-         words == Words{"o", "e"} || (has_any(words, "every") && has_any(words, "other")) ||
-         (has_any(words, "alternate") && (words.size() == 1 || has_any(words, "seats numbers")));
-}
-
-bool says_every_other(std::string_view cell) {
-  constexpr size_t kLongest = 32;
-  // Most cells end here, and a file may have millions.
-  if (cell.size() > kLongest) return false;
-  const std::string lower = absl::AsciiStrToLower({cell.data(), cell.size()});
-  if (std::ranges::none_of(std::array{"odd", "eve", "alternating", "consecutive"},
-                           [&](const char* part) { return absl::StrContains(lower, part); }))
-    return false;
-  Words words = words_of(cell);
-  std::erase_if(words, [](const std::string& word) {
-    return among("only side seats seat numbers numbered numbering nos left right house", word);
-  });
-  return among("odd odds even evens alternating everyother nonconsecutive",
-               absl::StrJoin(words, ""));
-}
-
-bool names_exceptions(std::string_view heading) {
-  Words words = words_of(heading);
-  std::erase_if(words, [](const std::string& word) {
-    return among("seat seats number numbers no nos for to of is", word);
-  });
-  return among(
-      "except exception exceptions exclude excluded excluding exclusions skip skipped omit omitted "
-      "missing without "
-      "remove removed deleted absent kill killed kills unavailable gap gaps notsale nonexistent",
-      absl::StrReplaceAll(absl::StrJoin(words, ""), {{"seats", ""}}));
-}
-
-bool names_presence(std::string_view heading) {
-  return among(
-      "forsale isforsale sellable issellable saleable exists available isavailable active isactive",
-      letters_of(heading));
-}
-
-bool says_left_out(std::string_view cell) {
-  return std::ranges::any_of(
-      std::array{"kill", "killed", "removed", "deleted", "not for sale", "no seat"},
-      [&](const char* said) {
-        return absl::EqualsIgnoreCase({cell.data(), cell.size()}, said);
-      });
-}
 
 Columns read_headings(std::span<const std::string> headings, std::optional<unsigned> decimals) {
   std::vector<Heading> all;
@@ -341,7 +170,6 @@ Columns read_headings(std::span<const std::string> headings, std::optional<unsig
     columns.meanings.push_back(all[i].column);
     const std::optional<Column> column = all[i].column;
     if (!column) {
-      if (const auto rival = rival_in(i, headings[i], alone[i])) columns.rivals.push_back(*rival);
       if (alone[i].column == kSection || names_a_part(headings[i])) columns.parts.push_back(i);
       continue;
     }
@@ -369,15 +197,15 @@ Columns read_headings(std::span<const std::string> headings, std::optional<unsig
       std::ranges::copy(all[i].remark, std::back_inserter(columns.price_remarks));
     } else if (column == kSeat && all[i].vague) {
       columns.seat_is_vague = true;
-      if (const auto vague = doubt_about_vague_seat(headings, all, i))
-        columns.problems.push_back({0, *vague, true});
+      // It is the seat's only where a seat's would stand, which is after the row.
+      if (std::ranges::count(columns.meanings, kRow) > 0) continue;
+      columns.problems.push_back(
+          {0,
+           fmt::format(
+               R"(the column {} could number the lines; if it has the seats, rename it to "seat")",
+               quoted(headings[i])),
+           true});
     }
-  }
-  if (columns.rivals.size() > kMaxRivals) {
-    columns.rivals.clear();
-    columns.problems.push_back(
-        {0, "too many columns could give seats or prices; delete those that should not count",
-         true});
   }
   const auto has = [&](Column column) { return std::ranges::count(columns.meanings, column) > 0; };
   const bool seated = has(kSeat) || has(kFirstSeat) || has(kSeatRange);

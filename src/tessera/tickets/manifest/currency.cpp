@@ -22,7 +22,8 @@ std::u16string iso_code(std::string_view word) {
   if (word.size() != 3) return u"";
   std::u16string code;
   for (const char letter : word) code += static_cast<char16_t>(absl::ascii_toupper(letter));
-  return ucurr_getNumericCode(code.c_str()) == 0 ? u"" : code;
+  const bool is_newer_than_icu = code == u"XCG" || code == u"ZWG";
+  return is_newer_than_icu || ucurr_getNumericCode(code.c_str()) != 0 ? code : u"";
 }
 
 // ISO 4217's. ICU has only those that a currency is displayed with, which may be fewer.
@@ -30,6 +31,8 @@ std::optional<unsigned> decimals_of_currency(std::string_view word) {
   if (iso_code(word).empty()) return std::nullopt;
   const std::string code = folded(word);
   if (among("bif clp djf gnf isk jpy kmf krw pyg rwf ugx uyi vnd vuv xaf xof xpf", code)) return 0;
+  // These are withdrawn.
+  if (among("adp bef byb byr esp grd itl luf mgf pte rol tpe trl", code)) return 0;
   if (among("bhd iqd jod kwd lyd omr tnd", code)) return 3;
   return among("clf uyw", code) ? 4 : 2;
 }

@@ -12,14 +12,13 @@
 #include "tessera/compat/manifest/older_runs.h"
 #include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/manifest/adjacency.h"
-#include "tessera/tickets/manifest/aisles.h"
+#include "tessera/tickets/manifest/aisle_hints.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/currency.h"
 #include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/named.h"
 #include "tessera/tickets/manifest/readings.h"
 #include "tessera/tickets/manifest/review.h"
-#include "tessera/tickets/manifest/rivals.h"
 #include "tessera/tickets/manifest/text.h"
 #include "tessera/tickets/manifest/totals.h"
 
@@ -54,19 +53,11 @@ struct RowDraft {
   std::vector<Stretch> stretches;
   std::optional<std::string> open_run;  // The `run` cell, while single seats may join the last.
   Digest part;                          // Of its last line's, which may be long.
-  Aisles aisles;
+  AisleHints aisles;
   absl::flat_hash_set<std::string_view> present;             // The event's seats in this row.
   absl::flat_hash_map<std::string, size_t> line_of_seat;     // By seat_key.
   absl::flat_hash_map<std::string, size_t> channel_of_seat;  // Only for those that have one.
 };
-
-// Exports with a line for each seat may still fill in its last seat and its count.
-bool is_one_seat(const Line& line) {
-  const std::string_view last = line[Column::kLastSeat];
-  const std::string_view count = line[Column::kCount];
-  return !line[Column::kSeat].empty() && (last.empty() || last == line[Column::kSeat]) &&
-         (count.empty() || parse_count("count", count, api::kMaxSeats) == 1);
-}
 
 std::string several_seats(std::string_view seat) {
   return fmt::format(
@@ -140,6 +131,14 @@ void review_standing_row(std::string_view name, const RowDraft& row, Import& imp
   }
 }
 
+std::vector<api::Row> one_by_one(const std::vector<api::Row>& runs) {
+  std::vector<api::Row> singles;
+  for (const api::Row& run : runs) {
+    for (const std::string& seat : run.seats) singles.push_back({run.label, run.tier, {seat}});
+  }
+  return singles;
+}
+
 // Gathers lines into a manifest.
 class Draft {
  public:
@@ -169,7 +168,9 @@ class Draft {
   void finish() {
     totals_.finish(options_.event, import_);
     if (options_.event != nullptr) find_settled_pools(*options_.event);
-    rivals_.finish(settled_pools_);
+    for (auto& [pool, problem] : doubts_about_pools_) {
+      if (!settled_pools_.contains(pool)) doubt(import_, problem.line, std::move(problem.message));
+    }
     api::Manifest& manifest = import_.manifest;
     manifest.terms = options_.terms;
     manifest.decimals = decimals_of(options_);
@@ -196,8 +197,10 @@ class Draft {
     review_sections();
     number_seats();
     manifest.sections = sections([&](const std::string& section, const auto& row) {
-      const std::vector<const api::Row*>& present = present_[{section, row.name}];
-      return row.value.aisles.part(runs_in(row.value.stretches, present), present, import_);
+      std::vector<api::Row> runs = runs_in(row.value.stretches, present_[{section, row.name}]);
+      // A file in doubt is still sent if it is the retry of an import, so it pairs no seats there.
+      const bool has_pairs = runs.size() < row.value.line_of_seat.size();
+      return has_pairs && row.value.aisles.review(import_) ? one_by_one(runs) : runs;
     });
   }
 
@@ -290,42 +293,33 @@ class Draft {
     }
   }
 
-  // Whether the event sells the line's row or pool at the line's price.
-  [[nodiscard]] bool is_priced_already(const Line& line, const Places& places) const {
-    const api::Manifest* event = options_.event;
-    if (event == nullptr || line.rivals.empty()) return false;
-    const std::string_view section = line[Column::kSection];
-    const auto has_price = [&](uint16_t tier) { return event->tiers[tier].price == places.price; };
-    if (places.seats.empty()) {
-      const auto pool = std::ranges::find(event->pools, section, &api::Pool::name);
-      return pool != event->pools.end() && has_price(pool->tier);
-    }
-    const auto runs = present_.find({section, line[Column::kRow]});
-    return runs != present_.end() && std::ranges::any_of(runs->second, has_price, &api::Row::tier);
+  // Whether the event has a pool shows only once all its lines are read, so that doubt must wait.
+  void doubt_about(const Line& line, const Places& places, std::string message) {
+    if (!places.seats.empty()) return doubt(import_, line.number, std::move(message));
+    doubts_about_pools_.emplace_back(line[Column::kSection],
+                                     Problem{line.number, std::move(message)});
   }
 
   // `is_settled` says that the event has the line's seats. They stay as they are, whatever doubts
   // there may be about the line.
   void review(const Line& line, const Places& places, bool is_settled) {
-    using enum Rivals::Settled;
     totals_.add(line, places);
-    if (is_settled) return rivals_.check(line, places, kAll);
-    rivals_.check(line, places, is_priced_already(line, places) ? kPrice : kNothing);
+    if (is_settled) return;
     if (auto invented = places.seats.size() > 1 ? doubt_about_run(line) : std::nullopt)
       doubt(import_, line.number, std::move(*invented));
     for (const Column column :
          {Column::kSection, Column::kRow, Column::kSeat, Column::kFirstSeat}) {
       if (!is_escaped(line[column])) continue;
-      rivals_.doubt_about(
+      doubt_about(
           line, places,
           fmt::format("{} is a spreadsheet's way to keep a label as text; write only the label",
                       quoted(line[column])));
     }
     for (const Column column : {Column::kSection, Column::kRow, Column::kTier, Column::kChannel}) {
       if (!is_ditto(line[column])) continue;
-      rivals_.doubt_about(line, places,
-                          fmt::format("{} seems to stand for the cell above it; fill in every line",
-                                      quoted(line[column])));
+      doubt_about(line, places,
+                  fmt::format("{} seems to stand for the cell above it; fill in every line",
+                              quoted(line[column])));
     }
     // Labels with ASCII digits are reviewed with the rest of their row.
     if (const std::string seat = as_counted(line[Column::kSeat]);
@@ -334,7 +328,7 @@ class Draft {
       doubt(import_, line.number, several_seats(line[Column::kSeat]));
     }
     if (!places.channel.empty() && is_nothing(places.channel)) {
-      rivals_.doubt_about(
+      doubt_about(
           line, places,
           fmt::format("{} could be a channel or the general sale; give the channel a name, or "
                       "leave the cell empty",
@@ -472,6 +466,7 @@ class Draft {
     if (Stretch& last = row.stretches.back(); std::exchange(row.part, part) != part)
       last.part_starts.push_back(last.row.seats.size());
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
+    if (!is_run) row.aisles.add(line, is_settled);
     for (std::string& seat : seats) {
       const auto [first, added] = row.line_of_seat.try_emplace(seat_key(seat), line.number);
       if (!added) {
@@ -480,14 +475,12 @@ class Draft {
                                   quoted(seat), first->second));
       }
       if (channel) row.channel_of_seat[seat] = *channel;
-      row.aisles.add(line, !is_run, is_settled, aisle_headings_);
       row.stretches.back().row.seats.push_back(std::move(seat));
     }
   }
 
   const ImportOptions& options_;
   Import& import_;
-  Aisles::Headings aisle_headings_;
   Named<Named<RowDraft>> sections_;
   Named<std::optional<api::Money>> tiers_;
   Named<api::Pool> pools_;
@@ -502,7 +495,7 @@ class Draft {
   absl::flat_hash_map<std::pair<std::string_view, std::string_view>, std::vector<const api::Row*>>
       present_;
   Totals totals_;
-  Rivals rivals_{options_, import_};
+  std::vector<std::pair<std::string, Problem>> doubts_about_pools_;  // With their names.
   PriceMarks marks_;
   ChannelCodes codes_;
 };
@@ -578,7 +571,7 @@ Import import_csv(std::string_view text, const ImportOptions& options) {
     import.older_readings = draft.older_readings();
     if (options.event != nullptr) draft.keep_tiers_of_pools(*options.event);
     review_places(options.event, import);
-    if (import.problems.empty()) {
+    if (import.was_read_whole()) {
       const Digest previous = manifest_digest(import.older_readings.front());
       import.origin = {source_of(text, options), previous,
                        previous != manifest_digest(import.manifest)};

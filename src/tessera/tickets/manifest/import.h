@@ -26,6 +26,9 @@ struct ImportOptions {
   bool decimals_assumed = false;         // As in api::Manifest.
   std::string encoding = "utf-8";        // Any name that ICU knows.
   const api::Manifest* event = nullptr;  // That the places are added to. It must outlive this.
+  // Headings of columns that the caller knows to say nothing about the sale. Letter case, spaces
+  // and punctuation do not matter, and the file need not have them.
+  std::vector<std::string> ignored_columns;
 };
 
 inline unsigned decimals_of(const ImportOptions& options) {
@@ -55,7 +58,7 @@ struct Import {
   // What earlier releases made of the same bytes, where that differs or is now in doubt. The newest
   // comes first. They serve only to recognise a retry of what such a release did.
   std::vector<api::Manifest> older_readings;
-  api::Origin origin;  // For a spreadsheet without problems.
+  api::Origin origin;  // For a spreadsheet that was read whole.
 
   [[nodiscard]] bool was_read_whole() const {
     return std::ranges::all_of(problems, &Problem::is_doubt);

@@ -55,4 +55,25 @@ void ChannelCodes::check(std::string_view cell, bool is_general, size_t line) {
   lines.at(is_general ? 1 : 0) = line;
 }
 
+void LineCounter::check(const Line& line) {
+  const std::optional<uint64_t> number = parse_digits(line[Column::kSeat]);
+  heading_ = line.headings.at(static_cast<size_t>(Column::kSeat));
+  has_text_ |= !number;
+  if (numbers_.size() < api::kMaxSeats) numbers_.push_back(number.value_or(0));
+  const std::string row = fmt::format("{}\n{}", line[Column::kSection], line[Column::kRow]);
+  if (first_row_.empty()) first_row_ = row;
+  if (line_of_second_row_ == 0 && first_row_ != row) line_of_second_row_ = line.number;
+}
+
+void LineCounter::finish(Import& import) {
+  std::ranges::sort(numbers_);
+  if (line_of_second_row_ == 0 || has_text_ ||
+      std::ranges::adjacent_find(numbers_) != numbers_.end())
+    return;
+  doubt(import, line_of_second_row_,
+        fmt::format("the column {} goes on counting in the next row, so it could number the lines; "
+                    "if it has the seats, rename it to \"seat\"",
+                    quoted(heading_)));
+}
+
 }  // namespace tessera::manifest

@@ -4,7 +4,7 @@
 #include <array>
 #include <string>
 
-#include "tessera/tickets/manifest/import.h"
+#include "tessera/tickets/manifest/table.h"
 
 namespace tessera::manifest {
 
@@ -37,6 +37,21 @@ class ChannelCodes {
  private:
   // By length, the last line with a code, and with a "no".
   std::array<std::array<size_t, 2>, 2> lines_{};
+};
+
+// Seats under a vague heading such as "No.". Rows nearly always share some numbers, and a column
+// that counts the file's lines never repeats one.
+class LineCounter {
+ public:
+  void check(const Line& line);
+  void finish(Import& import);
+
+ private:
+  std::string heading_;
+  std::vector<uint64_t> numbers_;
+  std::string first_row_;  // With its section.
+  size_t line_of_second_row_ = 0;
+  bool has_text_ = false;
 };
 
 }  // namespace tessera::manifest

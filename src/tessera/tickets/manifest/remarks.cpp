@@ -66,6 +66,23 @@ std::string_view harmless_on(Column column) {
   return "";
 }
 
+// As in "Price (VAT)", which is the tax, while "Price (incl. VAT)" is the price.
+bool names_a_charge(Remark remark) {
+  const auto charge =
+      std::ranges::find_if(remark, [](const std::string& word) { return among(kCharges, word); });
+  if (charge == remark.end()) return false;
+  const Remark before(remark.begin(), charge);
+  const auto after = std::find_if_not(charge, remark.end(), [](const std::string& word) {
+    return among(kCharges, word) || word == "and";
+  });
+  // "Fee incl. VAT" is a fee, and "VAT incl." is a price.
+  const bool said_after = after != remark.end() && among(kAfterCharges, *after) &&
+                          !has_any(Remark(after, remark.end()), kCharges);
+  const bool is_net_of = has_any(before, "net") && has_any(before, "of");
+  return !has_any(before, kBeforeCharges) && !has_any(before, kAfterCharges) && !said_after &&
+         !is_net_of;
+}
+
 // "EUR cents" are cents, but "dollars and cents" and "euros, without cents" are not.
 bool names_both_units(std::string_view heading, Remark remark) {
   const auto minor = std::ranges::find_if(remark, is_minor_unit);
@@ -104,22 +121,6 @@ bool is_minor_unit(const std::string& word) { return among(kMinorUnits, word); }
 bool is_price_word(const std::string& word) {
   return is_minor_unit(word) || among(kOnPrices, word) || among(kCharges, word) ||
          among(kBeforeCharges, word) || is_currency(word);
-}
-
-bool names_a_charge(Remark remark) {
-  const auto charge =
-      std::ranges::find_if(remark, [](const std::string& word) { return among(kCharges, word); });
-  if (charge == remark.end()) return false;
-  const Remark before(remark.begin(), charge);
-  const auto after = std::find_if_not(charge, remark.end(), [](const std::string& word) {
-    return among(kCharges, word) || word == "and";
-  });
-  // "Fee incl. VAT" is a fee, and "VAT incl." is a price.
-  const bool said_after = after != remark.end() && among(kAfterCharges, *after) &&
-                          !has_any(Remark(after, remark.end()), kCharges);
-  const bool is_net_of = has_any(before, "net") && has_any(before, "of");
-  return !has_any(before, kBeforeCharges) && !has_any(before, kAfterCharges) && !said_after &&
-         !is_net_of;
 }
 
 std::optional<std::string> doubt_about(Column column, std::string_view heading, Remark remark,

@@ -12,8 +12,6 @@ bool has_any(std::span<const std::string> words, std::string_view wanted);
 // Whether a remark on a price could have it.
 bool is_price_word(const std::string& word);
 bool is_minor_unit(const std::string& word);
-// As in "Price (VAT)", which is the tax, while "Price (incl. VAT)" is the price.
-bool names_a_charge(std::span<const std::string> remark);
 
 // Says why the column cannot be read as its name alone would have it, if it cannot. `decimals` are
 // those that the import was given.

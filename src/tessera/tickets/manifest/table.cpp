@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "tessera/tickets/manifest/aisle_words.h"
+#include "tessera/tickets/manifest/aisle_hints.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/currency.h"
 #include "tessera/tickets/manifest/encoding.h"
@@ -14,6 +14,7 @@
 #include "tessera/tickets/manifest/records.h"
 #include "tessera/tickets/manifest/splits.h"
 #include "tessera/tickets/manifest/text.h"
+#include "tessera/tickets/manifest/unread.h"
 
 namespace tessera::manifest {
 namespace {
@@ -102,10 +103,6 @@ std::string_view without_zero_fraction(std::string_view cell) {
 
 Line line_of(const Header& header, const std::vector<std::string>& cells, size_t number = 0) {
   Line line{.number = number, .seat_is_vague = header.columns.seat_is_vague};
-  for (const auto& [at, column, vague, aisle] : header.columns.rivals) {
-    line.rivals.push_back({column, vague, header.headings[at],
-                           at < cells.size() ? without_zero_fraction(cells[at]) : "", aisle});
-  }
   for (const size_t at : header.columns.parts) {
     if (at >= cells.size()) break;
     if (!cells[at].empty()) line.part += fmt::format("{}\n", without_zero_fraction(cells[at]));
@@ -117,25 +114,6 @@ Line line_of(const Header& header, const std::vector<std::string>& cells, size_t
     // A tier's name is also given outside the file, with its price.
     line.cells.at(static_cast<size_t>(*column)) =
         column == Column::kTier ? cells[i] : without_zero_fraction(cells[i]);
-  }
-  const bool is_run = !line[Column::kSeatRange].empty() || !line[Column::kLastSeat].empty() ||
-                      !line[Column::kCount].empty();
-  for (size_t i = 0; i < std::min(cells.size(), header.headings.size()); ++i) {
-    const std::optional<Column> meaning = header.columns.meanings[i];
-    const auto rival = [&] {
-      const auto found = std::ranges::find(header.columns.rivals, i, &RivalColumn::at);
-      return found == header.columns.rivals.end() ? std::nullopt : std::optional(found->column);
-    };
-    if (is_run && !meaning && says_every_other(cells[i]) && !rival())
-      line.rivals.push_back({Column::kStep, true, header.headings[i], cells[i]});
-    if (!meaning && says_left_out(cells[i]) && rival() != Column::kSeatRange)
-      line.rivals.push_back({Column::kSeatRange, true, header.headings[i], cells[i]});
-    if (says_aisle_seat(cells[i]) && rival() != Column::kRun &&
-        (!meaning || meaning == Column::kTier || meaning == Column::kChannel)) {
-      // On all the seats of a block, it may be the block's name.
-      line.rivals.push_back({Column::kRun, true, header.headings[i], cells[i],
-                             AisleHeading{.describes = true, .is_read = meaning.has_value()}});
-    }
   }
   return line;
 }
@@ -240,23 +218,26 @@ class Table {
   Table(const ImportOptions& options, Import& import) : options_(options), import_(import) {}
 
   void begin(Header header) {
-    finish();
+    end_header();
     header_ = std::move(header);
     splits_ =
         header_.delimiter == ',' ? Splits(header_.headings, header_.columns, options_) : Splits();
     check_line_breaks(header_, header_.headings);
     review(header_, import_);
+    watch_unread_columns();
     for (const std::string& word : header_.columns.price_remarks) currency_.hear(word);
   }
 
   void read(const Records& records, const std::function<void(const Line&)>& on_line) {
     if (!records.flaw().empty()) throw BadLine(std::string(records.flaw()));
     const std::vector<std::string>& cells = records.cells();
-    const Line line = line_of(header_, cells, records.line());
+    Line line = line_of(header_, cells, records.line());
     if (is_blank(records) || follow_header(cells, line)) return;
     check_line_breaks(header_, cells);
     check_headless(header_, cells, import_);
     splits_.check(line.number, cells);
+    note_unread_cells(cells, line);
+    if (line.seat_is_vague && !line[Column::kSeat].empty()) counter_.check(line);
     currency_.hear_cell(line[Column::kCurrency], options_.decimals.has_value());
     if (const std::string_view sign = sign_of(line[Column::kPrice]); !sign.empty())
       currency_.hear(folded(sign));
@@ -267,12 +248,53 @@ class Table {
   }
 
   void finish() {
-    splits_.finish(import_);
-    std::exchange(minor_prices_, {}).finish(import_);
+    end_header();
+    unread_.finish(import_);
+    counter_.finish(import_);
     import_.manifest.currency = currency_.name();
   }
 
  private:
+  struct Unread {
+    size_t at = 0;
+    std::optional<size_t> watched;  // Its number in `unread_`.
+    bool is_part = false;           // As in Columns::parts, so it is read for a single seat.
+    bool is_about_aisles = false;
+  };
+
+  void end_header() {
+    splits_.finish(import_);
+    std::exchange(minor_prices_, {}).finish(import_);
+  }
+
+  void watch_unread_columns() {
+    unread_columns_.clear();
+    const Columns& columns = header_.columns;
+    for (size_t at = 0; at < header_.span().second; ++at) {
+      const std::string& heading = header_.headings[at];
+      if (columns.meanings[at] && unread_.is_ignored(heading, at)) {
+        throw BadLine(fmt::format("the column {} is one that is read; to ignore it, rename it too",
+                                  quoted(heading)));
+      }
+      if (columns.meanings[at]) continue;
+      unread_columns_.push_back({at, unread_.watch(heading, at),
+                                 std::ranges::binary_search(columns.parts, at),
+                                 mentions_an_aisle(heading)});
+    }
+  }
+
+  void note_unread_cells(const std::vector<std::string>& cells, Line& line) {
+    for (const auto& [at, watched, is_part, is_about_aisles] : unread_columns_) {
+      if (at >= cells.size() || cells[at].empty()) continue;
+      const std::string& heading = header_.headings[at];
+      if (is_about_aisles || mentions_an_aisle(cells[at]))
+        line.about_aisles.push_back({heading, cells[at]});
+      // A data frame numbers its lines in a column without a heading.
+      if (!watched || (heading.empty() && is_number(cells[at]))) continue;
+      if (!is_part || !is_one_seat(line)) unread_.add(*watched, cells[at], line.number);
+    }
+  }
+
   // Reading a heading is slow, and a file's cells repeat.
   std::optional<Column> named_by(const std::string& cell) {
     constexpr size_t kMaxKept = 4096;
@@ -326,6 +348,9 @@ class Table {
   Header header_;
   Splits splits_;
   MinorPrices minor_prices_;
+  LineCounter counter_;
+  UnreadColumns unread_{options_};
+  std::vector<Unread> unread_columns_;  // Of `header_`.
   OneCurrency currency_{options_.event};
   absl::flat_hash_map<std::string, std::optional<Column>> named_;
 };

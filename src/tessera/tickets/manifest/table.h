@@ -11,19 +11,16 @@ namespace tessera::manifest {
 
 // A line below the header. Cells are trimmed, and those of absent columns are empty.
 struct Line {
-  // The cell of a RivalColumn.
-  struct Rival {
-    Column column{};
-    bool vague = false;
+  struct Cell {
     std::string_view heading;
-    std::string_view cell;
-    AisleHeading aisle;
+    std::string_view text;
   };
 
   size_t number = 0;
   std::array<std::string_view, kColumnCount> cells;
   std::array<std::string_view, kColumnCount> headings;
-  std::vector<Rival> rivals;
+  // Those that are not read, and that mention an aisle or stand under a heading that does.
+  std::vector<Cell> about_aisles;
   std::string part;  // The cells of Columns::parts, joined.
   bool seat_is_vague = false;
   std::string_view operator[](Column column) const { return cells.at(static_cast<size_t>(column)); }

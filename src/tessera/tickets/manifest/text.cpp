@@ -70,12 +70,6 @@ bool is_nothing(std::string_view cell) {
          among("n/a na none null – — −", folded(cell));
 }
 
-bool says_yes(std::string_view cell) { return among("yes y true t x 1", folded(cell)); }
-
-bool says_no(std::string_view cell) {
-  return among("no n false f 0 nein non nee nej", folded(cell));
-}
-
 bool is_number(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
 }

@@ -24,9 +24,6 @@ std::string letters_of(std::string_view text);
 bool among(std::string_view words, std::string_view word);
 // Empty, or what people type for that, such as a dash.
 bool is_nothing(std::string_view cell);
-// Of a cell that may be a flag.
-bool says_yes(std::string_view cell);
-bool says_no(std::string_view cell);
 bool is_number(std::string_view text);
 bool is_year(std::string_view text);
 bool has_digit(std::string_view text);
