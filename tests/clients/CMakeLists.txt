@@ -16,3 +16,5 @@ foreach(script IN LISTS scripts)
   set_tests_properties(clients.${name} PROPERTIES ENVIRONMENT "${environment}" PROCESSORS 2
                                                   TIMEOUT 600 COST 50)
 endforeach()
+# Each has six replicas and several gateways under load.
+set_tests_properties(clients.faults_test clients.warehouse_test PROPERTIES PROCESSORS 8)

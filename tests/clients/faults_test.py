@@ -6,7 +6,7 @@ import unittest
 from contextlib import ExitStack
 from typing import Any
 
-from harness import Caller, ClusterTest, eventually, send_signal, tessera
+from harness import PATIENCE_S, Caller, ClusterTest, eventually, send_signal, tessera
 from installed import KINDS, arena, finish_load, for_each_kind, start
 from relay import relay_to
 
@@ -16,7 +16,7 @@ def lose_a_hold(sale: Caller, kind: str, event: str, buyer: int) -> tuple[dict[s
     fields: Any = {"buyer": buyer, "best": {"count": 2}}
     with relay_to(sale.url) as relay:
         relay.lose_answer = b"POST"
-        with start(kind, gateways=relay.url, token=sale.token, timeout=1) as client:
+        with start(kind, gateways=relay.url, token=sale.token, timeout=3) as client:
             lost = client.attempt("createHold", event, **fields)
     assert lost["outcome"] == "unknown", lost
     (taken,) = eventually(lambda: sale.get(f"/v1/events/{event}/buyers/{buyer}")["holds"])
@@ -55,12 +55,11 @@ class Faults(ClusterTest):
                 self.await_sales(every)
                 stop()
             self.await_sales(every)
-            leader = self.operator.get("/v1/cluster")["groups"][1]["leader"]
-            self.signal_replica(1, leader, signal.SIGKILL)
+            self.kill_leader(1)
             self.await_sales(every)
             for kind in KINDS:
                 tessera("event", "move", "-c", self.folder / "cluster.toml", events[kind][0],
-                        "--to", 1)
+                        "--to", 1, "--timeout", f"{PATIENCE_S}s")
             self.await_sales(every)
             for load in loads:
                 load.input.close()
@@ -86,7 +85,7 @@ class Faults(ClusterTest):
         with self.gateway() as (one, first), self.gateway() as (other, second):
             pools = [[one.url], [other.url]]
             with start(kind, gateways=pools, token=one.token, timeout=3) as client:
-                client.getAvailability(event)
+                client.getAvailability(event, timeout=PATIENCE_S)
                 client.followChanges(event, after="0")
                 cursors = []
                 for gateway in first, second:

@@ -183,8 +183,8 @@ class Outcomes(unittest.TestCase):
     def test_silence(self, kind: str) -> None:
         with scripted("silence", DONE, "silence") as gateway:
             with start(kind, gateways=gateway.url, token="t", timeout=4) as client:
-                client.createHold("gala", buyer=1)
-                write = client.attempt("createHold", "gala", buyer=1, timeout=1)
+                client.createHold("gala", buyer=1, timeout=60)
+                write = client.attempt("createHold", "gala", buyer=1, timeout=3)
                 self.assertEqual((write["outcome"], write["code"], write["key"]),
                                  ("unknown", "no_answer", gateway.items[-1]["key"]))
                 read = client.attempt("getAvailability", "gala", timeout=0.1)

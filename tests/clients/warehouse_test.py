@@ -16,7 +16,8 @@ from pathlib import Path
 from typing import Any
 
 from contract import ROOT
-from harness import Answer, Caller, ClusterTest, eventually, small_manifest, tessera
+from harness import (Answer, Caller, ClusterTest, cluster_down, cluster_up, eventually,
+                     small_manifest, tessera)
 
 POSTGRES = max(Path("/usr/lib/postgresql").glob("*/bin"))
 
@@ -95,6 +96,20 @@ class Warehouse(ClusterTest):
         post(f"orders/{order}/refund", floor(1))
         post(f"orders/{order}/change", {"give_up": floor(1), "pass_on": floor(1), "to": "0"})
 
+    def sell_a_tour(self) -> list[str]:
+        """One package, of which a date is then cancelled. Returns the series and its dates."""
+        def post(path: str, body: Any) -> Answer:
+            return settled(self.operator, "POST", f"/v1/{path}", body, f"{path} {body.get('name')}")
+
+        tour = post("series", {"name": "tour"})["event"]
+        dates = [post("events", {"name": town, "series": tour, "manifest": small_manifest()})
+                 ["event"] for town in ("Oslo", "Rome")]
+        parts = [{"event": date} | floor(2) for date in dates]
+        hold = post(f"events/{tour}/packages", {"buyer": "1", "parts": parts})["hold"]
+        post(f"events/{tour}/holds/{hold}/purchase", {"reference": "package"})
+        post(f"events/{dates[0]}/cancel", {"event": dates[0]})
+        return [tour, *dates]
+
     def expect_exports(self, events: list[str]) -> None:
         exported: dict[tuple[str, str], Any] = {}
         for event in events:
@@ -110,13 +125,6 @@ class Warehouse(ClusterTest):
     def await_more_rows(self) -> None:
         before = sum(self.query("SELECT count(*) FROM records"))
         eventually(lambda: sum(self.query("SELECT count(*) FROM records")) > before + 20)
-
-    def leader_of(self, group: int) -> int:
-        def known() -> list[int]:
-            leader = self.operator.get("/v1/cluster")["groups"][group]["leader"]
-            return [] if leader is None else [leader]
-
-        return int(eventually(known)[0])
 
     def copy_while_group_1_is_silent(self, event_in_group_0: str) -> None:
         with ExitStack() as later:
@@ -143,7 +151,7 @@ class Warehouse(ClusterTest):
                         self.await_more_rows()
                         self.insist("event", "move", events[group], "--to", 1 - group)
                         gateway.kill()
-                        self.signal_replica(group, self.leader_of(group), signal.SIGKILL)
+                        self.kill_leader(group)
                         self.insist("event", "move", events[2], "--to", 1 - group)
                         self.await_more_rows()
                         consumer.kill()
@@ -152,11 +160,11 @@ class Warehouse(ClusterTest):
             trading.result()
 
     def restore(self, backup: Path) -> None:
-        tessera("cluster", "down", self.folder)
+        cluster_down(self.folder)
         self.folder = self.folder.with_name("restored")
         tessera("restore", backup, self.folder, "--replicas", 1)
-        self.addCleanup(tessera, "cluster", "down", self.folder)
-        tessera("cluster", "up", self.folder, "--gateway-port", 0)
+        self.addCleanup(cluster_down, self.folder)
+        cluster_up(self.folder)
         self.operator = Caller((self.folder / "gateway.url").read_text().strip(),
                                (self.folder / "keys/operator.token").read_text().strip())
 
@@ -172,6 +180,7 @@ class Warehouse(ClusterTest):
         self.trade(unmet)
         archive = ("event", "archive", unmet, "--yes", "--force")
         eventually(lambda: '"consumer":"books"' in self.cli(*archive, "--json").stdout)
+        tour = self.sell_a_tour()
         backup = self.folder.with_name("backup")
         self.insist("backup", backup)
         lost = self.open_event("lost", 0)
@@ -180,7 +189,7 @@ class Warehouse(ClusterTest):
         settled(self.operator, "POST", f"/v1/events/{events[0]}/orders/ord_1/refund", {}, "lost")
         old = {"receipt": settled(self.operator, "GET", "/v1/consumers/books/feed")["receipt"]}
         consumer = self.consume(self.operator)
-        self.expect_exports([*events, unmet, lost])
+        self.expect_exports([*events, *tour, unmet, lost])
         self.insist(*archive)
         consumer.kill()
 
@@ -188,7 +197,7 @@ class Warehouse(ClusterTest):
         settled(self.operator, "POST", "/v1/consumers/books/acknowledge", old)
         self.trade(events[0])
         consumer = self.consume(self.operator)
-        self.expect_exports([*events, unmet])
+        self.expect_exports([*events, *tour, unmet])
         consumer.kill()
 
         def is_read_by_hand() -> bool:

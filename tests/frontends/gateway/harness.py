@@ -298,3 +298,10 @@ class ClusterTest(unittest.TestCase):
         send_signal(pid_in(file), number)
         if number == signal.SIGKILL:
             file.unlink()
+
+    def kill_leader(self, group: int) -> None:
+        def leaders() -> list[int]:
+            leader = self.operator.get("/v1/cluster")["groups"][group]["leader"]
+            return [] if leader is None else [leader]
+
+        self.signal_replica(group, eventually(leaders)[0], signal.SIGKILL)
