@@ -11,7 +11,7 @@ from pathlib import Path
 import scenario
 from previous_release_test import GATEWAY, WORKLOAD, venue
 from rig import Cluster
-from scenario import eventually
+from scenario import PATIENCE_S, eventually, promise, within
 
 STEPS = ("add", "switch", "retire")
 versions = itertools.count()
@@ -84,7 +84,7 @@ def test_all_three_are_rotated_with_no_failed_request():
         lambda turn: (cluster("backup", f"backup-{turn}"), over.wait(1)))]
     eventually(lambda: any(one.get("requests_applied", 0) > 200 for one in cluster.status()))
     for step in STEPS:
-        cluster("keys", step, "--wait-s", scenario.PATIENCE_S)
+        cluster("keys", step, "--wait-s", PATIENCE_S)
         give_keys(cluster, "host-0", "host-1", "host-2", "web")
     expect_rest(cluster)
     over.set()
@@ -139,6 +139,60 @@ def test_no_step_cuts_off_a_replica_or_a_caller_unless_it_is_told_to():
     eventually(lambda: web("GET", "/v1/events/gala")[0] == 200)
     cluster.start(0, 2, "--keys", "host-2")
     eventually(lambda: "uses a retired replica.key" in cluster.log(0, 0) + cluster.log(0, 1))
+    give_keys(cluster, "host-2")
+    cluster.wait_ready()
+
+
+def warnings_of(cluster):
+    return [one["warnings"] for one in cluster.status()]
+
+
+def await_keys(cluster, *hosts):
+    """Gives them the files, and waits until their replicas have read them."""
+    def taken():
+        return [cluster.log(0, host).count("has taken its changed key files") for host in hosts]
+
+    before = taken()
+    give_keys(cluster, *(f"host-{host}" for host in hosts))
+    eventually(lambda: all(now > then for now, then in zip(taken(), before)), "the new keys")
+
+
+def restart(cluster, replica):
+    cluster.stop((0, replica))
+    cluster.start(0, replica, "--keys", f"host-{replica}")
+
+
+def test_a_replica_is_well_whenever_it_restarts_and_while_it_is_one_step_behind():
+    cluster = up(1)
+
+    def expect_all_well(when):
+        # A sale comes after the statuses by which the replicas compare their keys.
+        promise(within(PATIENCE_S, lambda: all(one["ready"] for one in cluster.status())
+                       and cluster.sell("gala", next(versions) + 1)
+                       and cluster("status", check=False).returncode == 0),
+                f"{when}: {warnings_of(cluster)}")
+
+    for step in STEPS:
+        cluster("keys", step, "--wait-s", PATIENCE_S)
+        for host in range(3):
+            await_keys(cluster, host)
+            restart(cluster, host)
+            expect_all_well(f"with {step} on {host + 1} hosts")
+
+
+def test_a_replica_that_has_missed_the_new_sale_key_is_not_ready_until_it_has_the_file():
+    cluster = up(1)
+    cluster.stop((0, 2))
+    for step, *flags in ("add",), ("switch", "--without", "g0-r2"):
+        cluster("keys", step, "sale", "--wait-s", PATIENCE_S, *flags)
+        await_keys(cluster, 0, 1)
+    cluster.start(0, 2, "--keys", "host-2")
+
+    def only_it_is_blamed():
+        return [["sale.key" in one for one in some] for some in warnings_of(cluster)] == [
+            [], [], [True]]
+    promise(within(PATIENCE_S, only_it_is_blamed), warnings_of(cluster))
+    promise(not cluster.status()[2]["ready"], "it is ready, though no caller can reach it")
     give_keys(cluster, "host-2")
     cluster.wait_ready()
 

@@ -94,11 +94,12 @@ void warn_of_waits(std::vector<Row>& rows) {
   for (Row& row : rows) {
     if (!row.status.value) continue;
     const admin::Status& status = *row.status.value;
-    int margin = 0;  // Those that share its key, less the others.
+    int margin = 0;  // Those whose key it has, less the others.
     for (const Row& other : rows) {
-      const uint16_t key = other.status.value ? other.status.value->replica_key : 0;
-      if (other.target.group == row.target.group && key != 0)
-        margin += key == status.replica_key ? 1 : -1;
+      if (other.target.group != row.target.group || !other.status.value ||
+          other.status.value->replica_key == 0)
+        continue;
+      margin += admin::has_replica_key_of(status, *other.status.value) ? 1 : -1;
     }
     if (status.replica_key != 0 && margin <= 0) {
       row.warnings.emplace_back(

@@ -17,10 +17,15 @@ constexpr uint8_t kRotationFormat = 6;
 
 using Sentences = std::vector<std::string>;
 
-// Null if it is silent, or runs a release that rotates no keys.
-const KeyStatus* key_in(const Answered<Status>& status, KeyKind kind) {
+// Null if it runs a release that rotates no keys.
+const KeyStatus* key_in(const Status& status, KeyKind kind) {
   const size_t place = config::place_of(kind);
-  return status.value && place < status.value->keys.size() ? &status.value->keys[place] : nullptr;
+  return place < status.keys.size() ? &status.keys[place] : nullptr;
+}
+
+// Null also if it is silent.
+const KeyStatus* key_in(const Answered<Status>& status, KeyKind kind) {
+  return status.value ? key_in(*status.value, kind) : nullptr;
 }
 
 std::string about(Target replica, std::string_view text) {
@@ -126,6 +131,13 @@ Sentences users_of_previous(const Roll& roll, KeyKind kind) {
                           file));
   }
   return {found.begin(), found.end()};
+}
+
+bool has_replica_key_of(const Status& receiver, const Status& sender) {
+  const KeyStatus* own = key_in(receiver, KeyKind::kReplica);
+  const KeyStatus* theirs = key_in(sender, KeyKind::kReplica);
+  return receiver.replica_key == sender.replica_key ||
+         (own != nullptr && theirs != nullptr && own->second == theirs->in_use);
 }
 
 Sentences rest_of_rotation(const Roll& roll) {

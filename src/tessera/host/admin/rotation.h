@@ -24,6 +24,9 @@ std::vector<std::string> obstacles_to_retiring(const Roll& roll, KeyKind kind,
 // A sentence for each caller that a replica has lately heard using the previous key.
 std::vector<std::string> users_of_previous(const Roll& roll, KeyKind kind);
 
+// Whether the first replica can open what the second sends it.
+bool has_replica_key_of(const Status& receiver, const Status& sender);
+
 // What is left to do, as sentences. Empty unless a replica holds two keys of a kind.
 std::vector<std::string> rest_of_rotation(const Roll& roll);
 

@@ -55,6 +55,11 @@ const std::optional<Secret>& Keys::in_use(KeyKind kind) const {
   return this->*kKeyFiles[place_of(kind)].secret;
 }
 
+std::optional<Secret> Keys::second_of(KeyKind kind) const {
+  const std::optional<SecondKey>& key = second[place_of(kind)];
+  return key ? std::optional(key->secret) : std::nullopt;
+}
+
 Fingerprints Keys::fingerprints(KeyKind kind) const {
   const auto& first = in_use(kind);
   const auto& other = second[place_of(kind)];

@@ -54,6 +54,7 @@ struct Keys {
   bool operator==(const Keys&) const = default;
 
   [[nodiscard]] const std::optional<Secret>& in_use(KeyKind kind) const;
+  [[nodiscard]] std::optional<Secret> second_of(KeyKind kind) const;
   [[nodiscard]] Fingerprints fingerprints(KeyKind kind) const;
   // For the service: those two. Empty without them.
   [[nodiscard]] Bytes service_secret() const;

@@ -65,6 +65,7 @@ class Endpoint {
   [[nodiscard]] uint64_t path_changes() const { return paths_.changes(); }
 
   [[nodiscard]] Run run() const { return sealer_.run(); }
+  [[nodiscard]] const config::Keys& keys() const { return keys_; }
   [[nodiscard]] const KeyUse& key_use() const { return key_use_; }
   [[nodiscard]] Socket& socket() { return socket_; }
   [[nodiscard]] const Socket& socket() const { return socket_; }

@@ -76,9 +76,8 @@ void Secrets::set(const config::Keys& keys) {
   for (const KeyKind kind : config::kSealingKeys) {
     auto& [in_use, second, retired] = secrets_[config::place_of(kind)];
     const std::array before{second, in_use};
-    const auto& given = keys.second[config::place_of(kind)];
     in_use = keys.in_use(kind);
-    second = given ? std::optional(given->secret) : std::nullopt;
+    second = keys.second_of(kind);
     for (const auto& secret : before) {
       if (secret && secret != in_use && secret != second) retired = secret;
     }

@@ -35,13 +35,13 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
                mailbox_, std::bind_front(record_checkpoint, host.directory.state_folder())),
       log_(std::move(recovered.log), log_callbacks()),
       replica_({host.options.replica, host.directory.incarnation(), link_.run(),
-                host.directory.pledged(), !host.directory.rejoin_reason().empty(),
-                config::tag_of(host.options.keys.sale)},
+                host.directory.pledged(), !host.directory.rejoin_reason().empty()},
                host.options.cluster.settings,
                {link_, host.whereabouts, log_, machine_, machine_, *this,
                 forged_steps(host.whereabouts), &spill_},
                std::move(recovered.recovery), os::since_boot()),
       operator_handler_(host, link_, machine_, replica_, set_aside_) {
+  follow_keys();
   link_.set_peers(replica_.report().addresses);
   if (recovered.checkpoint == Index{} && host.directory.incarnation() != Incarnation::kFounder) {
     size_check_.emplace(host.options, mailbox_);
@@ -137,7 +137,7 @@ void Life::serve(bool may_strand) {
       publish_status();
       operator_handler_.tidy(now);
       if (operator_handler_.is_over(now)) return;
-      link_.set_keys(host_.whereabouts.keys());
+      follow_keys();
       link_.follow(host_.whereabouts.binding());
       data.fd = link_.socket(Link::Port::kData).fd();
       control.fd = link_.socket(Link::Port::kControl).fd();
@@ -202,6 +202,12 @@ Instant Life::turn(bool data_ready, bool control_ready) {
 void Life::record_divergence(const std::string& reason) {
   host_.directory.record_divergence(reason);
   if (replica::Agreement::split_in(reason)) host_.directory.forget_lack();
+}
+
+void Life::follow_keys() {
+  const config::Keys keys = host_.whereabouts.keys();
+  link_.set_keys(keys);
+  replica_.set_sale_keys(config::tag_of(keys.sale), config::tag_of(keys.second_of(KeyKind::kSale)));
 }
 
 void Life::publish_status() {

@@ -47,6 +47,7 @@ class Life final : private Observer {
   void hasten() const;
   void check_state_files() const;
   void record_divergence(const std::string& reason);
+  void follow_keys();
   void publish_status();
   void log_problems(const admin::Status& status);
 

@@ -51,6 +51,7 @@ class Link final : public Network {
   [[nodiscard]] Run run() const { return data_.run(); }
   // Fills in the counts of bytes and datagrams.
   void count(admin::HostCounters& counters) const;
+  [[nodiscard]] const config::Keys& keys() const { return data_.keys(); }
   [[nodiscard]] std::vector<admin::KeyStatus> key_statuses() const;
 
  private:

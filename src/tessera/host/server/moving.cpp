@@ -86,8 +86,8 @@ Screen forged_steps(const Whereabouts& whereabouts) {
     const auto lacks = [&](const config::Secret& key) {
       return moves::is_forged(request, pass, moves::seal_of(key));
     };
-    const auto& second = keys.second[config::place_of(KeyKind::kReplica)];
-    return lacks(keys.replica.value_or(config::Secret{})) && (!second || lacks(second->secret));
+    const std::optional<config::Secret> second = keys.second_of(KeyKind::kReplica);
+    return lacks(keys.replica.value_or(config::Secret{})) && (!second || lacks(*second));
   };
 }
 

@@ -94,7 +94,7 @@ admin::Status OperatorHandler::status() const {
   status.keys = link_.key_statuses();
   status.key_problem = host_.whereabouts.key_problem();
   status.damage = replica_.damage();
-  status.replica_key = config::tag_of(host_.options.keys.replica);
+  status.replica_key = config::tag_of(link_.keys().replica);
   status.keeps_no_proof = host_.keeps_no_proof;
   status.set_aside = set_aside_.status();
   status.unresolved = host_.whereabouts.unresolved(status.report.membership);

@@ -40,7 +40,8 @@ struct Context {
   Index solid{};
   Membership membership;
   Run run;
-  uint16_t sale_key = 0;  // As in wire::Status.
+  uint16_t sale_key = 0;  // These two are as in wire::Status.
+  uint16_t second_sale_key = 0;
   // The newest format that its files may hold. No release that lacks it will open them.
   uint8_t pledged = kLogFormat;
   // Those that it may have allowed to stand in the next term. An earlier run may have allowed any.

@@ -154,7 +154,8 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     const bool was_silent = !heard_within(header.from, context_.settings.election_timeout);
     if (was_silent && header.from == context_.leader) commit_on_return_.reset();
   }
-  const bool new_key = status.sale_key != peer.status.sale_key;
+  const bool new_key = status.sale_key != peer.status.sale_key ||
+                       status.second_sale_key != peer.status.second_sale_key;
   peer = std::move(next);
   if (new_key) compare_keys();
   if (status.commit > furthest_commit_) {
@@ -165,14 +166,16 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
 }
 
 void Roster::compare_keys() {
-  std::map<uint16_t, ReplicaSet> holders;
-  ReplicaSet known = 0;
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (peers_[id].status.sale_key != 0) known |= holders[peers_[id].status.sale_key] |= only(id);
-  }
+  std::map<uint16_t, ReplicaSet> users;
+  for (ReplicaId id = 0; id < context_.size(); ++id) users[peers_[id].status.sale_key] |= only(id);
   wrong_keyed_ = 0;
-  for (const auto& [key, places] : holders) {
-    if (context_.membership.is_quorum(places)) wrong_keyed_ = known & ~places;
+  for (const auto& [key, places] : users) {
+    if (key == 0 || !context_.membership.is_quorum(places)) continue;
+    for (ReplicaId id = 0; id < context_.size(); ++id) {
+      const wire::Status& status = peers_[id].status;
+      if (status.sale_key != 0 && status.sale_key != key && status.second_sale_key != key)
+        wrong_keyed_ |= only(id);
+    }
   }
 }
 

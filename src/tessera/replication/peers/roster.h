@@ -143,7 +143,7 @@ class Roster {
   [[nodiscard]] std::optional<Reading> time() const;
   // Whether enough are heard, and have yet given no time for longer than late statuses explain.
   [[nodiscard]] bool clocks_are_split() const { return split_since_ < context_.now - word_lasts(); }
-  // Those whose sale key is not the one that a quorum has. No client hears them.
+  // Those that lack the sale key that a quorum uses. No client hears them.
   [[nodiscard]] ReplicaSet wrong_keyed() const { return wrong_keyed_; }
 
  private:

@@ -35,7 +35,7 @@ void Hangs::look(bool room) {
   }
   stuck_ = !cause.empty();
   if (!stuck_ && contains(roster_.wrong_keyed(), context_.id)) {
-    cause = "its sale.key is not the one that most of its group has. Copy theirs, and restart it";
+    cause = "its sale.key is not the one that most of its group has. Copy theirs";
   } else if (!stuck_ && lacks_time()) {
     cause =
         "its group cannot tell the time: the clocks of the replicas that are up disagree, and "

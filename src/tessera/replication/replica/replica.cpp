@@ -91,7 +91,6 @@ struct Replica::Parts {
             {log, node, pool, intake, repair, door, keeping, duty, applier, agreement, catch_up}) {
     fresh = identity.fresh;
     if (!recovery.damage().empty()) self_check.on_damaged_start(recovery.damage());
-    context.sale_key = identity.sale_key;
     context.run = identity.run;
     context.pledged = identity.pledged;
     roster.poll();
@@ -450,6 +449,11 @@ bool Replica::bodies_can_wait() const {
   return parts_->roster.grant_is_live() && parts_->roster.grant().busy &&
          !parts_->context.catching_up && parts_->context.settings.spread == Spread::kMulticast &&
          !parts_->repair.awaited();
+}
+
+void Replica::set_sale_keys(uint16_t in_use, uint16_t second) {
+  parts_->context.sale_key = in_use;
+  parts_->context.second_sale_key = second;
 }
 
 void Replica::check_state() { parts_->self_check.begin(); }

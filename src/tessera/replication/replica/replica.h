@@ -24,7 +24,6 @@ struct Identity {
   Run run;                       // Also seeds the replica's randomness.
   uint8_t pledged = kLogFormat;  // As in peers::Context.
   bool fresh = false;            // This incarnation has never run before.
-  uint16_t sale_key = 0;         // As in wire::Status.
 };
 
 struct Ports {
@@ -109,6 +108,8 @@ class Replica {
   void pledge(uint8_t format);
   // Answers Observer::pledge_wanted.
   void on_pledged(uint8_t format);
+  // Tags of the keys with which it hears clients, as in wire::Status.
+  void set_sale_keys(uint16_t in_use, uint16_t second);
   // Makes it take no part, as an earlier run found that it had diverged.
   void stay_stopped(std::string reason);
   // Starts to give up leadership and reply duty, before a planned stop.

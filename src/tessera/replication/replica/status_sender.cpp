@@ -61,7 +61,8 @@ wire::Status StatusSender::status() const {
           .readiness = own,
           .damaged = context_.damaged,
           .dispute = from_.agreement.dispute(),
-          .sale_key = context_.sale_key};
+          .sale_key = context_.sale_key,
+          .second_sale_key = context_.second_sale_key};
 }
 
 Duration StatusSender::strain() const {
