@@ -8,6 +8,7 @@
 #include "host/config/scratch.h"
 #include "host/rocks/rounds.h"
 #include "tessera/host/rocks/files.h"
+#include "tessera/host/rocks/manifest.h"
 #include "tessera/host/rocks/rocks_backend.h"
 #include "tessera/host/rocks/run.h"
 #include "tessera/host/rocks/status.h"
@@ -267,6 +268,24 @@ TEST_F(Damage, NoExportGivesTheEndOfADamagedFile) {
       EXPECT_TRUE(backend->found_damage());
     }
   }
+}
+
+TEST_F(Damage, IsFoundInTheEndOfALongManifestWhenOnlyThatIsRead) {
+  const auto backend = open_rocks_backend(temp_ / "good");
+  const auto manifest = [&] { return backend->export_newest()->snapshot().files.back(); };
+  const auto read_end = [&] {
+    const auto frozen = backend->export_newest();
+    const SnapshotFile file = frozen->snapshot().files.back();
+    std::ignore = frozen->read(file.name, file.size - 10, 10);
+  };
+  while (manifest().size < 2 * kManifestBlockBytes + kKiB) {
+    backend->commit({}, bytes_of("meta"));
+    read_end();
+  }
+  const SnapshotFile file = manifest();
+  const fs::path path = temp_ / "good/1" / file.name.substr(2);
+  write_at(path, file.size - 1, Bytes(1, read_at(path, file.size - 1, 1)[0] ^ 1));
+  EXPECT_THROW(read_end(), Damaged);
 }
 
 TEST_F(Damage, IsNotTakenFromAManifestThatGrowsWhileItIsChecked) {

@@ -3,6 +3,7 @@
 
 #include <fstream>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "host/config/scratch.h"
@@ -246,6 +247,37 @@ TEST_F(VolumesTest, ALaterRoundOfASnapshotNeedsOnlyWhatWasAppended) {
   }
   ASSERT_TRUE(target->install(frozen->snapshot()));
   EXPECT_EQ(contents_of(*target->view(), table_of(1)).size(), 400);
+}
+
+// A following backup keeps what it has of a file for as long as that has the same name.
+TEST_F(VolumesTest, OneThatHasBeenWipedIsExportedUnderAnotherName) {
+  const auto name = [&] { return backend_->export_newest()->snapshot().files.front().name; };
+  put_range(*store_, 1, 0, 200);
+  checkpoint();
+  std::set<std::string> names{name()};
+  for (const uint64_t erased : {7, 8}) {
+    store_->shred(table_of(1).add(erased));
+    checkpoint();
+    backend_->purge();
+    ASSERT_FALSE(on_disk(1, erased));
+    EXPECT_TRUE(names.insert(name()).second);
+  }
+  const auto target = open_rocks_backend(temp_ / "target");
+  ASSERT_TRUE(target->install(stage_copy(*backend_, *target)));
+  EXPECT_EQ(contents_of(*target->view(), table_of(1)).size(), 198);
+}
+
+TEST_F(VolumesTest, AnExportChecksOnlyWhatWasAppendedUntilItIsAskedForTheStart) {
+  put_range(*store_, 1, 0, 200);
+  checkpoint();
+  const SnapshotFile first = backend_->export_newest()->snapshot().files.front();
+  put_range(*store_, 1, 200, 400);
+  checkpoint();
+  const auto frozen = backend_->export_newest();
+  const uint64_t appended = frozen->snapshot().files.front().size - first.size;
+  write_at(files(kVolumeSuffix).front(), 50'000, bytes_of("damage"));
+  EXPECT_EQ(frozen->read(first.name, first.size, appended).size(), appended);
+  EXPECT_THROW(std::ignore = frozen->read(first.name, 0, 100), Damaged);
 }
 
 TEST_F(VolumesTest, WhatAnUnfinishedCheckpointAppendedIsCutOff) {

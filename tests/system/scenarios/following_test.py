@@ -222,6 +222,18 @@ def test_it_mends_what_is_deleted_and_stops_in_the_middle_of_a_round():
     promise(references(restored, "gala") == {"buyer-1"}, "an order is lost")
 
 
+def test_it_refuses_a_cluster_that_has_not_switched():
+    """Such a group's replicas may be of a release that does not tell when it has wiped a file."""
+    cluster = Cluster.up(groups=2, replicas=1, flags=("--log-format", 5))
+    follow(cluster)
+    promise(within(scenario.PATIENCE_S, lambda: points(cluster) or "upgrade finish" in said(cluster))
+            and not points(cluster), said(cluster))
+    promise(cluster.processes.pop("backup").wait(scenario.PATIENCE_S) == 1, said(cluster))
+    cluster("upgrade", "finish")
+    follow(cluster)
+    next_point(cluster)
+
+
 def test_it_follows_a_rotation_of_keys_and_undoes_a_cancellation_and_an_archive():
     cluster = Cluster.up(groups=2, replicas=1)
     follow(cluster)

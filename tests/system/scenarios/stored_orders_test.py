@@ -1,5 +1,6 @@
 """`dump-log --orders` lists the sales in a stopped replica's state."""
 
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -42,6 +43,25 @@ def test_damage_that_the_first_check_has_missed_is_named():
     shown = (first + rest).decode().splitlines()
     # The events come in any order.
     promise(len(shown) >= ORDERS_EACH and set(shown) < set(whole), shown)
+
+
+def test_the_orders_of_a_series_and_its_dates_are_listed_as_they_are_exported():
+    cluster = Cluster.up(1, 1, log_bytes=16 << 20)
+    cluster("series", "create", "tour")
+    for date in ("oslo", "rome"):
+        cluster("event", "create", date, "--series", "tour", "--grid", "1x1x9")
+    cluster.sell("tour", 1, "--date", "oslo", "--date", "rome", "--best", 2)
+    cluster.sell("rome", 2)
+    exported = [json.loads(line) for event in ("tour", "oslo", "rome")
+                for line in cluster("event", "export", event, "--json").stdout.splitlines()]
+    cluster("backup", "saved")  # So that it has a checkpoint.
+    cluster.stop()
+    lines = cluster("dump-log", cluster.data(0, 0), "--orders").stdout.splitlines()
+    listed = [json.loads(line) for line in lines]
+    promise(len(listed) == len(exported) == 4, listed)
+    for order in listed:
+        promise(any(one.get("seats") == order.get("seats") and one.get("parts") == order.get("parts")
+                    and one["order"] == order["order"] for one in exported), (order, exported))
 
 
 @known_issue

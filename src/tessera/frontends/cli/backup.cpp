@@ -32,24 +32,41 @@ void print_groups(const backup::Contents& contents) {
   }
 }
 
+backup::Path scratch_from(const std::string& flag) {
+  return flag.empty() ? std::filesystem::temp_directory_path() : backup::Path(flag);
+}
+
 void add_backup(CLI::App& app) {
   struct Flags {
     ClusterFlags cluster;
     std::string folder;
     FollowFlags following;
+    std::optional<std::string> key_file;
+    std::string scratch;
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& command = *app.add_subcommand("backup", "Copy a running cluster into a new folder");
   command.add_option("folder", flags->folder, "Where to write the backup")->required();
   flags->cluster.add_to(command);
   flags->following.add_to(command);
+  command.add_option("--key-file", flags->key_file,
+                     "Encrypt with this file's 64 hexadecimal digits");
+  command
+      .add_option("--scratch", flags->scratch,
+                  "A folder with room for the backup before it is encrypted (default: the "
+                  "temporary folder)")
+      ->needs("--key-file")
+      ->excludes("--follow");
   command.callback([flags] {
-    if (flags->following.follow) return follow(flags->following, flags->cluster, flags->folder);
+    const backup::Cipher cipher = cipher_from(flags->key_file);
+    if (flags->following.follow)
+      return follow(flags->following, flags->cluster, flags->folder, cipher);
     backup::DraftFolder::remove_all_on_signals();
     const backup::Contents contents = backup::take(
         client::load_options(flags->cluster.file, KeyKind::kOperator, flags->cluster.key_folder()),
         flags->folder,
-        [](const std::string& warning) { std::cerr << "tessera: " << warning << '\n'; });
+        [](const std::string& warning) { std::cerr << "tessera: " << warning << '\n'; }, cipher,
+        cipher.has_key() ? scratch_from(flags->scratch) : backup::Path());
     fmt::print("Wrote and verified {}.\n", flags->folder);
     print_groups(contents);
   });
@@ -64,12 +81,11 @@ void add_verify(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("verify-backup", "Check a backup, without its cluster");
   flags->backup.add_to(command);
   command.add_option("--scratch", flags->scratch,
-                     "A folder with room for the largest group, and for all of a following "
-                     "backup's point (default: the temporary folder)");
+                     "A folder with room for the largest group, and for all of a following or "
+                     "an encrypted backup (default: the temporary folder)");
   command.callback([flags] {
     backup::DraftFolder::remove_all_on_signals();
-    const backup::Path scratch = flags->scratch.empty() ? std::filesystem::temp_directory_path()
-                                                        : backup::Path(flags->scratch);
+    const backup::Path scratch = scratch_from(flags->scratch);
     const ChosenBackup chosen(flags->backup, scratch / "tessera-point");
     backup::verify(chosen.folder, chosen.contents, scratch);
     fmt::print("{} is intact.\n{}", flags->backup.folder, chosen.extent);

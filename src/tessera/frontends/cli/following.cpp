@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "tessera/host/os/clock.h"
+#include "tessera/host/os/path.h"
 #include "tessera/host/os/signals.h"
 #include "tessera/tickets/json/scalars.h"
 #include "tessera/tools/backup/follow.h"
@@ -30,10 +31,6 @@ void add_seconds(CLI::App& command, const char* name, uint32_t& seconds, const c
   command.add_option_function<std::string>(name, parse, help)
       ->option_text("TIME")
       ->needs("--follow");
-}
-
-backup::Cipher cipher_from(const std::optional<std::string>& key_file) {
-  return key_file ? backup::Cipher(*key_file) : backup::Cipher();
 }
 
 void warn_of(const std::string& problem) { std::cerr << "tessera: " + problem + '\n'; }
@@ -69,23 +66,26 @@ std::future<void> watch_for_stop() {
 
 }  // namespace
 
+backup::Cipher cipher_from(const std::optional<std::string>& key_file) {
+  return key_file ? backup::Cipher(*key_file) : backup::Cipher();
+}
+
 void FollowFlags::add_to(CLI::App& command) {
   CLI::Option* const flag = command.add_flag(
       "--follow", follow, "Keep copying what is new, and leave a point to restore from each time");
   add_seconds(command, "--keep", keep_s, "How long --follow keeps points, such as 90m or 24h");
   add_seconds(command, "--every", every_s, "How often --follow makes a point (default: 2s)");
   flag->needs("--keep");
-  command.add_option("--key-file", key_file, "Encrypt with this file's 64 hexadecimal digits")
-      ->needs(flag);
 }
 
-void follow(const FollowFlags& flags, const ClusterFlags& cluster, const backup::Path& folder) {
+void follow(const FollowFlags& flags, const ClusterFlags& cluster, const backup::Path& folder,
+            const backup::Cipher& cipher) {
   const std::future<void> stopped = watch_for_stop();
   // Each round reads them again, for new groups, addresses and keys.
   const auto options = [&] {
     return client::load_options(cluster.file, KeyKind::kOperator, cluster.key_folder());
   };
-  backup::TrailWriter writer(folder, options().cluster.id, cipher_from(flags.key_file));
+  backup::TrailWriter writer(folder, options().cluster.id, cipher);
   backup::Following following(writer, warn_of);
   for (Duration rest{}; stopped.wait_for(rest) == std::future_status::timeout;) {
     const Instant next = os::now() + flags.every_s * 1s;
@@ -97,6 +97,8 @@ void follow(const FollowFlags& flags, const ClusterFlags& cluster, const backup:
                                json::time_text(writer.newest().name.time), bytes,
                                lag_of(writer.newest()))
                 << std::flush;
+    } catch (const backup::CannotFollow&) {
+      throw;
     } catch (const std::runtime_error& failure) {
       warn_of(fmt::format("a round failed ({}): {}", lag_of(writer.newest()), failure.what()));
     }
@@ -118,23 +120,28 @@ ChosenBackup::ChosenBackup(const BackupFlags& flags, const backup::Path& scratch
     if (exists(folder / "points"))
       throw std::runtime_error((folder / backup::Trail::kHeadName).string() + " is missing");
     contents = backup::read_contents(folder);
-    if (!flags.at && !flags.key_file) return;
-    throw std::runtime_error(flags.folder +
-                             " is a single backup, so it takes no --at or --key-file");
+    if (flags.at)
+      throw std::runtime_error(flags.folder + " is a single backup, so it takes no --at");
+    if (!flags.key_file) return;
+    throw std::runtime_error(flags.folder + " is not encrypted, so it takes no --key-file");
   }
   const backup::Trail trail(folder, cipher_from(flags.key_file));
   const std::vector<backup::PointName> all = trail.points();
   if (all.empty()) throw std::runtime_error(flags.folder + " has no point yet");
   const std::string span =
-      fmt::format("The backup has {} points, from {} to {}", all.size(),
-                  json::time_text(all.front().time), json::time_text(all.back().time));
+      all.size() == 1
+          ? "The backup has one point, at " + json::time_text(all.front().time)
+          : fmt::format("The backup has {} points, from {} to {}", all.size(),
+                        json::time_text(all.front().time), json::time_text(all.back().time));
   const std::optional<backup::Point> point = find_point(trail, flags.at);
   if (!point) throw std::runtime_error("no point was complete by that time. " + span);
+  backup::DraftFolder::remove_abandoned(os::plain(scratch_name));
   folder = unpacked.emplace(scratch_name).path();
   const std::string time = json::time_text(point->name.time);
   try {
     contents = trail.unpack(*point, folder);
   } catch (const backup::Trail::Damaged& damage) {
+    if (point->name == all.front()) throw;
     throw std::runtime_error(
         fmt::format("{}. For the point before, add --at {}", damage.what(), time));
   }

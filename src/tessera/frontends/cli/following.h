@@ -1,8 +1,8 @@
-// What `backup`, `verify-backup` and `restore` do for a following backup.
+// What `backup`, `verify-backup` and `restore` do for a following or an encrypted backup.
 #pragma once
 
 #include "tessera/frontends/cli/cluster_flags.h"
-#include "tessera/tools/backup/contents.h"
+#include "tessera/tools/backup/cipher.h"
 #include "tessera/tools/backup/draft_folder.h"
 
 namespace tessera::cli {
@@ -11,13 +11,15 @@ struct FollowFlags {
   bool follow = false;
   uint32_t every_s = 2;
   uint32_t keep_s = 0;
-  std::optional<std::string> key_file;
 
   void add_to(CLI::App& command);
 };
 
+backup::Cipher cipher_from(const std::optional<std::string>& key_file);
+
 // Until the process is ended.
-void follow(const FollowFlags& flags, const ClusterFlags& cluster, const backup::Path& folder);
+void follow(const FollowFlags& flags, const ClusterFlags& cluster, const backup::Path& folder,
+            const backup::Cipher& cipher);
 
 // Which backup to read.
 struct BackupFlags {
@@ -28,7 +30,7 @@ struct BackupFlags {
   void add_to(CLI::App& command);
 };
 
-// A single backup as it is, or a following one's point, unpacked beside `scratch_name`.
+// A plain single backup as it is, or a trail's point, unpacked beside `scratch_name`.
 struct ChosenBackup {
   ChosenBackup(const BackupFlags& flags, const backup::Path& scratch_name);
 

@@ -22,8 +22,13 @@ class CheckedExport final : public Export {
                 std::shared_ptr<FirstFailure> damage)
       : frozen_(std::move(frozen)), damage_(std::move(damage)), snapshot_{std::move(meta)} {
     for (const FrozenFiles::File& file : frozen_->files()) {
-      snapshot_.files.push_back({prefix + file.name, file.size, is_data_file(file.name)});
-      readings_.emplace(prefix + file.name, Reading{file});
+      // A wiped volume gets a new name, so that nobody keeps an earlier copy in its place.
+      // Receivers take one number before the dash, so the zeros set the edition apart from the
+      // prefix's.
+      const std::string name =
+          (file.edition == 0 ? "" : std::to_string(file.edition) + "0000000") + prefix + file.name;
+      snapshot_.files.push_back({name, file.size, is_data_file(file.name)});
+      readings_.emplace(name, Reading{file});
     }
   }
 
@@ -113,7 +118,8 @@ class CheckedExport final : public Export {
 
 // Only RocksDB can read its manifest and CURRENT, and it does so only at an open. It takes a
 // damaged last record for a torn write, and then opens a state from before `sequence`.
-// An open takes longer as the state grows, so a check of the manifest's end goes by checksums alone.
+// An open takes longer as the state grows, so a check of the manifest's end goes by checksums
+// alone.
 FileCheck check_of_manifest(rocksdb::DB& db, rocksdb::SequenceNumber sequence, uint64_t size,
                             uint64_t& from) {
   from -= from % kManifestBlockBytes;
@@ -139,7 +145,8 @@ FrozenFiles::FrozenFiles(std::shared_ptr<rocksdb::DB> db, const Volumes& volumes
   for (const auto& [serial, volume] : volumes.list()) {
     files_.push_back(
         {volume_path({}, serial), volume.size,
-         std::bind_front(check_of_volume, std::ref(*db_), snapshot_.snapshot(), serial, volume)});
+         std::bind_front(check_of_volume, std::ref(*db_), snapshot_.snapshot(), serial, volume),
+         volumes.edition_of(serial)});
   }
   std::vector<rocksdb::LiveFileStorageInfo> live;
   throw_if_failed(db_->GetLiveFilesStorageInfo(
@@ -150,8 +157,9 @@ FrozenFiles::FrozenFiles(std::shared_ptr<rocksdb::DB> db, const Volumes& volumes
   });
   for (const rocksdb::LiveFileStorageInfo& file : live) {
     if (!is_data_file(file.relative_filename) && !is_manifest(file.relative_filename)) continue;
-    File& added = files_.emplace_back(
-        File{file.relative_filename, file.size, [](uint64_t& /*from*/) { return [](ByteView /*piece*/) {}; }});
+    File& added =
+        files_.emplace_back(File{file.relative_filename, file.size,
+                                 [](uint64_t& /*from*/) { return [](ByteView /*piece*/) {}; }});
     if (is_manifest(added.name)) {
       added.new_check = std::bind_front(check_of_manifest, std::ref(*db_),
                                         snapshot_.snapshot()->GetSequenceNumber(), file.size);

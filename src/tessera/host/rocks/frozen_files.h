@@ -30,6 +30,7 @@ class FrozenFiles {
     uint64_t size = 0;
     // It moves `from` back to where the check has to begin.
     std::function<FileCheck(uint64_t& from)> new_check;
+    uint64_t edition = 0;  // As in Janitor::edition_of.
   };
 
   FrozenFiles(std::shared_ptr<rocksdb::DB> db, const Volumes& volumes);
@@ -55,7 +56,7 @@ class FrozenFiles {
   std::vector<File> files_;
 };
 
-// Each file's name starts with `name_prefix`. Its reads check the bytes, so that nobody gets the
+// Each file's name has `name_prefix`. Its reads check the bytes, so that nobody gets the
 // whole of a damaged file. What they find goes to `damage` too, and then fails every read.
 std::shared_ptr<const Export> export_of(std::unique_ptr<const FrozenFiles> frozen, Bytes meta,
                                         const std::string& name_prefix,

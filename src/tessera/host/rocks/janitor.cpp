@@ -69,6 +69,12 @@ bool Janitor::finish() {
   return has_wiped_.exchange(false);
 }
 
+uint64_t Janitor::edition_of(uint64_t volume) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = editions_.find(volume);
+  return found == editions_.end() ? 0 : found->second;
+}
+
 bool Janitor::is_wiped(uint64_t volume, const std::vector<Place>& places) const {
   const std::filesystem::path path = volume_path(directory_, volume);
   DirectReader reader;
@@ -120,6 +126,7 @@ void Janitor::run() {
     if (!due_.deletions.empty()) {
       const uint64_t volume = due_.deletions.back();
       due_.deletions.pop_back();
+      editions_.erase(volume);
       unlocked([&] {
         std::filesystem::remove(volume_path(directory_, volume));
         stamps_.forget(volume_path({}, volume));
@@ -132,16 +139,18 @@ void Janitor::run() {
       const auto dirty = due_.wipes.extract(wiping_order_.front());
       wiping_order_.pop_front();
       if (!dirty) continue;
+      bool replaced = false;
       // The rest is short enough for every volume to get its turn within the longest wait.
       unlocked([&] {
         if (is_wiped(dirty.key(), dirty.mapped())) return;
         wipe(dirty.key(), dirty.mapped());
-        has_wiped_ = true;
+        has_wiped_ = replaced = true;
         const auto files = std::distance(std::filesystem::directory_iterator(directory_), {});
         const uint64_t bytes = size_of(volume_path(directory_, dirty.key()));
         next_wipe = os::now() + std::min<Duration>(bytes * Duration(1s) / kShreddingBytesPerS,
                                                    kLongestShreddingWait / files);
       });
+      if (replaced) ++editions_[dirty.key()];
     }
   }
 }

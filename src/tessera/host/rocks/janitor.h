@@ -43,6 +43,8 @@ class Janitor {
   // Waits for the chores that no pin holds back, and has them done without rests. Returns whether
   // any place has been zeroed since the last call.
   bool finish();
+  // How often it has replaced that volume with a wiped copy.
+  [[nodiscard]] uint64_t edition_of(uint64_t volume) const;
 
  private:
   struct Era;
@@ -57,10 +59,11 @@ class Janitor {
   std::shared_ptr<Era> era_;
   std::atomic<bool> has_wiped_ = false;
 
-  std::mutex mutex_;  // For the rest.
+  mutable std::mutex mutex_;  // For the rest.
   std::condition_variable changed_;
   Chores due_;
   std::deque<uint64_t> wiping_order_;  // May name volumes that have been deleted since.
+  std::map<uint64_t, uint64_t> editions_;
   bool busy_ = false;
   bool hurried_ = false;
   bool stopped_ = false;

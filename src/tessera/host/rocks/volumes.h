@@ -30,6 +30,7 @@ class Volumes {
   [[nodiscard]] const std::map<uint64_t, Volume>& list() const { return volumes_; }
   // Keeps readable all that a view made now can see.
   [[nodiscard]] Janitor::Pin pin() const { return janitor_.pin(); }
+  [[nodiscard]] uint64_t edition_of(uint64_t volume) const { return janitor_.edition_of(volume); }
 
   // Removes what a commit or the janitor left half done.
   void remove_leftovers();

@@ -29,18 +29,23 @@ bool has_only_padding_after(ByteView bytes, size_t size) {
 
 }  // namespace
 
+std::optional<Envelope> read_envelope(const Path& file) {
+  const Bytes bytes = state::read_at(file, 0, std::filesystem::file_size(file));
+  const auto unwrapped = storage::unwrap(storage::Magic::kBackup, bytes);
+  if (!unwrapped || !has_only_padding_after(bytes, unwrapped->size)) return std::nullopt;
+  return Envelope{copy_of(unwrapped->contents), unwrapped->version};
+}
+
 Contents read_contents(const Path& folder) {
   const Path file = folder / "contents";
   if (!std::filesystem::exists(file)) {
     throw std::runtime_error(folder.string() +
                              " is not a finished backup: it has no contents file");
   }
-  const Bytes bytes = state::read_at(file, 0, std::filesystem::file_size(file));
-  const auto unwrapped = storage::unwrap(storage::Magic::kBackup, bytes);
   std::optional<Contents> contents;
-  if (unwrapped && has_only_padding_after(bytes, unwrapped->size)) {
-    contents = unwrapped->version < 3 ? decode_with_keys(unwrapped->contents)
-                                      : decode<Contents>(unwrapped->contents);
+  if (const std::optional<Envelope> envelope = read_envelope(file)) {
+    contents = envelope->version < 3 ? decode_with_keys(envelope->contents)
+                                     : decode<Contents>(envelope->contents);
   }
   if (!contents || contents->groups.empty() || contents->groups[0].retired() ||
       !std::ranges::all_of(contents->groups, is_sound)) {

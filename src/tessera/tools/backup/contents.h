@@ -27,6 +27,13 @@ struct Contents {
 
 // Everything here throws std::runtime_error.
 
+// What a file of records holds, or nothing if it is damaged.
+struct Envelope {
+  Bytes contents;
+  uint8_t version = 0;
+};
+std::optional<Envelope> read_envelope(const Path& file);
+
 Contents read_contents(const Path& folder);
 void write_contents(const Path& folder, const Contents& contents);
 

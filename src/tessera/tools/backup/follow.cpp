@@ -11,6 +11,9 @@
 namespace tessera::backup {
 namespace {
 
+// The first log format whose releases all rename a file that they have wiped. With the old name,
+// the trail would keep its copy, and so an erased payload, for good.
+constexpr uint8_t kFollowingFormat = 6;
 // If this process is killed, moves wait so long for it.
 constexpr Duration kBriefLease = 10s;
 // Another replica's files must be copied whole, so one failure is no reason to change.
@@ -47,6 +50,11 @@ class Following::Copy {
       source_ = std::make_unique<Source>(admin_, target, needed_);
     };
     try_replicas(admin_, group_, std::bind_front(&Copy::candidates, this), open, warn_);
+    if (checkpoint_of(source_->snapshot()).format >= kFollowingFormat) return;
+    throw CannotFollow(fmt::format(
+        "group {} cannot be followed before its switch to format {}. Take single backups until you "
+        "have run: tessera upgrade finish",
+        group_, kFollowingFormat));
   }
 
   // Finds what the trail has of that checkpoint. Returns how many bytes it lacks.
@@ -75,7 +83,8 @@ class Following::Copy {
         const uint64_t from = next_.files[i].size;
         if (from > 0 && from == next_.snapshot.files[i].size) continue;
         // The replica checks all that it sends against its checksums.
-        writer_.extend(next_.files[i], [&](const TakePiece& take) { source_->read(i, from, take); });
+        writer_.extend(next_.files[i],
+                       [&](const TakePiece& take) { source_->read(i, from, take); });
       }
     } catch (const SourceFailed& failure) {
       ++failures_[next_.replica];

@@ -7,6 +7,11 @@
 
 namespace tessera::backup {
 
+// A group has yet to switch to a format that can be followed.
+struct CannotFollow : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Keeps a trail up with a running cluster. A checkpoint's files only grow, so it stays with one
 // replica of each group, and copies what that one's files have gained.
 class Following {
@@ -16,7 +21,7 @@ class Following {
 
   // Adds a point with everything that was confirmed before the call, and returns how many bytes it
   // copied. It throws std::runtime_error where `take` does, and may then be called again after
-  // TrailWriter::tidy.
+  // TrailWriter::tidy. It throws CannotFollow before it copies anything.
   uint64_t add_point(const client::Options& options);
 
  private:

@@ -14,6 +14,27 @@ client::Options with_fixed_groups(client::Options options) {
   return options;
 }
 
+// A retirement waits only for a backup whose lease came before its group's bequest. So a group
+// that has made its bequest by the time that all have a lease is taken out of `groups`.
+std::unique_ptr<Keeping> lease(client::Client& client, std::vector<GroupId>& groups,
+                               bool events_can_move, Duration kept_for) {
+  if (!events_can_move) return std::make_unique<Keeping>(client, std::vector<GroupId>());
+  const auto drop_retired = [&] {
+    const api::Roster roster = client::read_roster(client);
+    return std::erase_if(
+        groups, [&](GroupId group) { return std::ranges::count(roster.inherited, group) > 0; });
+  };
+  for (;;) {
+    std::unique_ptr<Keeping> keeping;
+    try {
+      keeping = std::make_unique<Keeping>(client, groups, kept_for);
+    } catch (const std::runtime_error&) {
+      if (drop_retired() == 0) throw;
+    }
+    if (keeping && drop_retired() == 0) return keeping;
+  }
+}
+
 }  // namespace
 
 Round::Round(const client::Options& options, Duration kept_for)
@@ -24,19 +45,7 @@ Round::Round(const client::Options& options, Duration kept_for)
   for (size_t group = listed.size(); group-- > 0;) {
     if (!listed[group].retired && !roster.is_gone(group)) groups_.push_back(group);
   }
-  while (!keeping_) {
-    try {
-      keeping_ = std::make_unique<Keeping>(
-          client_, listed.size() > 1 ? groups_ : std::vector<GroupId>(), kept_for);
-    } catch (const std::runtime_error&) {
-      // A retirement waits only for a backup whose lease its group has.
-      const api::Roster later = client::read_roster(client_);
-      const auto retired = [&](GroupId group) {
-        return std::ranges::count(later.inherited, group) > 0;
-      };
-      if (std::erase_if(groups_, retired) == 0) throw;
-    }
-  }
+  keeping_ = lease(client_, groups_, listed.size() > 1, kept_for);
 }
 
 // One replica that hears it is enough.

@@ -16,6 +16,10 @@ constexpr Duration kReadTimeout = 5s;
 constexpr Duration kElectionPatience = 5s;
 // A replica seals answers on the thread that also replicates, so bursts must stay short.
 constexpr size_t kMaxReadsInFlight = 8;
+// Pieces that take longer are asked for again in smaller ones, which grow back slowly.
+constexpr Duration kPiecePatience = 1s;
+constexpr uint64_t kLeastPieceBytes = kKiB;
+constexpr uint64_t kRoundsToGrow = 256;
 
 template <class T>
 T value_of(admin::Answered<T> answer) {
@@ -68,20 +72,38 @@ void Source::reject() {
 
 void Source::read(std::optional<uint32_t> file, uint64_t offset, uint64_t end,
                   const TakePiece& take) {
+  Instant progressed = net::now();
   while (offset < end) {
-    std::vector<admin::ReadBackup> reads;
-    for (; offset < end && reads.size() < window_; offset += reads.back().size) {
-      const auto piece = std::min<uint64_t>(admin::ReadBackup::kMaxBytes, end - offset);
-      reads.push_back({opened_.id, file, offset, static_cast<uint32_t>(piece)});
+    for (admin::Answered<Bytes>& answer : read_some(file, offset, end)) {
+      if (answer.timed_out && net::now() < progressed + kReadTimeout) break;
+      const Bytes piece = value_of(std::move(answer));
+      if (piece.empty()) throw SourceFailed("a file is shorter than it was listed");
+      take(std::exchange(offset, offset + piece.size()), piece);
+      progressed = net::now();
     }
-    const Instant asked = net::now();
-    auto answers = admin_.call_each(target_, reads, kReadTimeout);
-    // A resend means that a queue overflowed on the way.
-    const bool resent = net::now() - asked >= admin::Client::kResendAfter;
-    window_ = std::clamp<size_t>(resent ? window_ / 2 : window_ + 1, 1, kMaxReadsInFlight);
-    for (size_t i = 0; i < reads.size(); ++i)
-      take(reads[i].offset, value_of(std::move(answers[i])));
   }
+}
+
+std::vector<admin::Answered<Bytes>> Source::read_some(std::optional<uint32_t> file, uint64_t offset,
+                                                      uint64_t end) {
+  std::vector<admin::ReadBackup> reads;
+  for (; offset < end && reads.size() < window_; offset += reads.back().size)
+    reads.push_back(
+        {opened_.id, file, offset, static_cast<uint32_t>(std::min(piece_bytes_, end - offset))});
+  const Instant asked = net::now();
+  auto answers = admin_.call_each(target_, reads,
+                                  piece_bytes_ > kLeastPieceBytes ? kPiecePatience : kReadTimeout);
+  // A resend means that a queue overflowed on the way.
+  const bool resent = net::now() - asked >= admin::Client::kResendAfter;
+  window_ = std::clamp<size_t>(resent ? window_ / 2 : window_ + 1, 1, kMaxReadsInFlight);
+  // An answer comes in one burst, so a queue that is shorter drops the same end each time.
+  if (std::ranges::any_of(answers, &admin::Answered<Bytes>::timed_out)) {
+    piece_bytes_ = std::max(piece_bytes_ / 4, kLeastPieceBytes);
+    rounds_in_time_ = 0;
+  } else if (++rounds_in_time_ % kRoundsToGrow == 0) {
+    piece_bytes_ = std::min<uint64_t>(2 * piece_bytes_, admin::ReadBackup::kMaxBytes);
+  }
+  return answers;
 }
 
 // A read is ordered after everything that was confirmed before it, whatever it finds. No replica's

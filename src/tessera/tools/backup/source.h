@@ -37,6 +37,9 @@ class Source {
 
  private:
   void read(std::optional<uint32_t> file, uint64_t offset, uint64_t end, const TakePiece& take);
+  // Consecutive pieces from `offset` on.
+  std::vector<admin::Answered<Bytes>> read_some(std::optional<uint32_t> file, uint64_t offset,
+                                                uint64_t end);
   void close();
 
   admin::Client& admin_;
@@ -45,6 +48,8 @@ class Source {
   Run run_;
   Snapshot snapshot_;
   size_t window_ = 1;
+  uint64_t piece_bytes_ = admin::ReadBackup::kMaxBytes;
+  uint64_t rounds_in_time_ = 0;
 };
 
 // All that the group has confirmed is at or before this.

@@ -4,6 +4,7 @@
 #include "tessera/tools/backup/restore.h"
 #include "tessera/tools/backup/round.h"
 #include "tessera/tools/backup/source.h"
+#include "tessera/tools/backup/trail_writer.h"
 
 namespace tessera::backup {
 namespace {
@@ -31,20 +32,51 @@ SavedGroup copy_group(client::Client& client, admin::Client& admin, GroupId grou
   return saved;
 }
 
+// Writes the backup that is in `plain` as the only point of a new trail.
+void encrypt(const Path& plain, const Contents& contents, UnixMs began, UnixMs frozen,
+             const Cipher& cipher, const Path& folder) {
+  Trail::create(folder, contents.cluster, cipher);  // Its draft already holds the folder's lock.
+  TrailWriter writer(folder, contents.cluster, cipher);
+  std::vector<PointGroup> groups;
+  for (const SavedGroup& saved : contents.groups) {
+    PointGroup stored{.snapshot = saved.snapshot, .heritage = saved.heritage};
+    for (const SnapshotFile& file : saved.snapshot.files) {
+      const Path path = path_of(plain, groups.size(), file);
+      const Checksum digest = saved.digests[stored.files.size()];
+      writer.extend(stored.files.emplace_back(writer.new_file()), [&](const TakePiece& take) {
+        if (scan_file(path, file.size, take) != digest) throw Trail::Damaged(path);
+      });
+    }
+    groups.push_back(std::move(stored));
+  }
+  writer.add(began, frozen, std::move(groups));
+}
+
 }  // namespace
 
 Contents take(const client::Options& options, const Path& folder,
-              const std::function<void(const std::string&)>& warn) {
+              const std::function<void(const std::string&)>& warn, const Cipher& cipher,
+              const Path& scratch) {
   DraftFolder draft(folder);
+  std::optional<DraftFolder> aside;
+  if (cipher.has_key()) {
+    DraftFolder::remove_abandoned(scratch / "tessera-backup");
+    aside.emplace(scratch / "tessera-backup");
+  }
+  const Path& plain = aside ? aside->path() : draft.path();
   Round round(options);
   admin::Client admin(options.cluster, options.keys);
   Contents contents{options.cluster.id, std::vector<SavedGroup>(options.cluster.groups.size())};
   for (const GroupId group : round.groups())
-    contents.groups[group] = copy_group(round.client(), admin, group, draft.path(), warn);
+    contents.groups[group] = copy_group(round.client(), admin, group, plain, warn);
+  const UnixMs frozen = os::wall_clock() + 1;
   round.end_keeping();
-  finish(draft.path(), contents,
-         [&](api::EventId event) { return is_archived(round.client(), event); });
-  write_contents(draft.path(), contents);
+  finish(plain, contents, [&](api::EventId event) { return is_archived(round.client(), event); });
+  if (aside) {
+    encrypt(plain, contents, round.began(), frozen, cipher, draft.path());
+  } else {
+    write_contents(plain, contents);
+  }
   draft.publish();
   round.announce(admin);
   return contents;

@@ -25,14 +25,13 @@ std::string text_of_name(PointName name) {
   return fmt::format("{:010}-{}", name.number, name.time);
 }
 
-Bytes read_envelope(const Path& file) {
-  const Bytes bytes = state::read_at(file, 0, state::size_of(file));
-  const auto unwrapped = storage::unwrap(storage::Magic::kBackup, bytes);
-  if (!unwrapped) throw Trail::Damaged(file);
-  return copy_of(unwrapped->contents);
+Bytes read_record(const Path& file) {
+  std::optional<Envelope> envelope = read_envelope(file);
+  if (!envelope) throw Trail::Damaged(file);
+  return std::move(envelope->contents);
 }
 
-void write_envelope(const Path& file, ByteView contents) {
+void write_record(const Path& file, ByteView contents) {
   storage::RealDisk disk;
   storage::replace_file(disk, file, storage::Magic::kBackup, contents, storage::kFormatVersion);
 }
@@ -49,11 +48,11 @@ void Trail::create(const Path& folder, Uid cluster, const Cipher& cipher) {
   }
   TrailHead head{cluster};
   if (cipher.has_key()) head.sealed = cipher.seal(encode(cluster), {});
-  write_envelope(folder / kHeadName, encode(head));
+  write_record(folder / kHeadName, encode(head));
 }
 
 Trail::Trail(Path folder, const Cipher& cipher) : folder_(std::move(folder)), cipher_(cipher) {
-  const auto head = decode<TrailHead>(read_envelope(folder_ / kHeadName));
+  const auto head = decode<TrailHead>(read_record(folder_ / kHeadName));
   if (!head) throw Damaged(folder_ / kHeadName);
   if (head->sealed.has_value() != cipher_.has_key()) {
     throw std::runtime_error(folder_.string() +
@@ -79,7 +78,7 @@ std::vector<PointName> Trail::points() const {
 
 Point Trail::read(PointName name) const {
   if (!exists(point_path(name))) throw Damaged(point_path(name));  // An operator may delete some.
-  const auto plain = cipher_.open(read_envelope(point_path(name)), encode(name));
+  const auto plain = cipher_.open(read_record(point_path(name)), encode(name));
   auto point = plain ? decode<Point>(*plain) : std::nullopt;
   const auto lists_all = [](const PointGroup& group) {
     return group.files.size() == group.snapshot.files.size();
@@ -90,7 +89,7 @@ Point Trail::read(PointName name) const {
 }
 
 void Trail::write(const Point& point) const {
-  write_envelope(point_path(point.name), cipher_.seal(encode(point), encode(point.name)));
+  write_record(point_path(point.name), cipher_.seal(encode(point), encode(point.name)));
 }
 
 std::optional<Point> Trail::find(UnixMs until) const {

@@ -1,4 +1,4 @@
-// A trail is the folder of a following backup:
+// A trail is the folder of a following backup, or with one point that of an encrypted single one:
 //   trail               which cluster it follows, and whether it is encrypted
 //   points/NUMBER-TIME  each lists one checkpoint's files for every group
 //   files/NUMBER        a replica's file, as a row of pieces. It only grows, so points share it
@@ -52,7 +52,7 @@ class Trail {
     explicit Damaged(const Path& file) : runtime_error(file.string() + " is damaged") {}
   };
   static constexpr const char* kHeadName = "trail";
-  // A piece is shorter than twice this.
+  // The most that a piece holds, without its seal.
   static constexpr size_t kPieceBytes = 256 * kKiB;
 
   static bool is_in(const Path& folder);

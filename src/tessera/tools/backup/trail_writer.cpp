@@ -25,8 +25,10 @@ os::Descriptor lock_at_once(const Path& path, int flags, const Path& folder) {
 os::Descriptor claim_trail(const Path& folder, Uid cluster, const Cipher& cipher) {
   storage::RealDisk disk;
   storage::make_folders(disk, folder);
-  const os::Descriptor creating = lock_at_once(folder, O_RDONLY | O_DIRECTORY, folder);
-  if (!Trail::is_in(folder)) Trail::create(folder, cluster, cipher);
+  if (!Trail::is_in(folder)) {
+    const os::Descriptor creating = lock_at_once(folder, O_RDONLY | O_DIRECTORY, folder);
+    if (!Trail::is_in(folder)) Trail::create(folder, cluster, cipher);
+  }
   return lock_at_once(folder / Trail::kHeadName, O_RDWR, folder);
 }
 
@@ -91,9 +93,10 @@ void TrailWriter::extend(StoredFile& file,
   Bytes piece;
   fetch([&](uint64_t /*offset*/, ByteView bytes) {
     append(piece, bytes);
-    if (piece.size() < Trail::kPieceBytes) return;
-    trail_.add_piece(file, piece);
-    piece.clear();
+    ByteView rest = piece;
+    for (; rest.size() >= Trail::kPieceBytes; rest = rest.subspan(Trail::kPieceBytes))
+      trail_.add_piece(file, rest.first(Trail::kPieceBytes));
+    piece.erase(piece.begin(), piece.end() - std::ssize(rest));
   });
   if (!piece.empty()) trail_.add_piece(file, piece);
   state::sync_path(path);
