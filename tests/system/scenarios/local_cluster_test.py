@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 
 import scenario
-from rig import PROGRAM, tessera
+from rig import PROGRAM, Cluster, tessera
 from scenario import PATIENCE_S, eventually, promise
 
 ONE = ("--groups", 1, "--replicas", 1)
@@ -70,6 +70,13 @@ def test_up_passes_over_a_group_whose_retirement_did_not_mark_the_file():
     tessera("cluster", "down", "local")
     done = tessera("cluster", "up", "local", check=False)
     promise(done.returncode == 0 and "tessera group retire 1" in done.stderr, done)
+
+
+def test_a_local_cluster_keeps_to_the_ports_that_it_is_given():
+    refused = tessera("init", "narrow", "--groups", 2, "--ports", "7000-7030", check=False)
+    promise(refused.returncode == 1 and "from 7000 to 7030" in refused.stderr, refused)
+    tessera("cluster", "up", "cluster", "--groups", 2, "--replicas", 1, "--ports", "7000-7041")
+    promise(sorted(Cluster().groups()) == [["127.0.0.1:7000"], ["127.0.0.1:7021"]], "other ports")
 
 
 if __name__ == "__main__":

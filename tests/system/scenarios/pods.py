@@ -65,7 +65,7 @@ def lay_network(names):
 
 
 class Pod:
-    def __init__(self, owner, name, node):
+    def __init__(self, owner, name, node, has_vmclock=False):
         self.name, self.node = name, node
         self.spec = yaml.safe_load((OBJECTS / owner).read_text())["spec"]["template"]["spec"]
         (self.container,) = self.spec["containers"]
@@ -76,9 +76,14 @@ class Pod:
         variables |= {one["name"]: one.get("value", name) for one in self.container["env"]}
         script = NEW_ROOT + f"mount --bind {shlex.quote(str(PROGRAM))} opt/tessera\n"
         script += f"mkdir ci; mount --bind {shlex.quote(str(ROOT / '.ci'))} ci\n"
+        if has_vmclock:
+            script += "mkdir -p sys/class/misc/vmclock0\n"
+        user = self.spec["securityContext"]["runAsUser"]
         for mount in self.container["volumeMounts"]:
+            # The replica's folder of /dev/shm is named after its user, who here is root.
+            path = mount["mountPath"].replace(f"tessera-{user}", "tessera-0")
             script += "mkdir -p .{1}; mount --bind ../{0} .{1}\n".format(
-                self.source_of(mount["name"]), mount["mountPath"])
+                self.source_of(mount["name"]), path)
         script += 'mount --options-mode ignore -o remount,ro .; exec chroot . "$@"'
         Path("root").mkdir(exist_ok=True)
         with open(f"{name}.out", "ab") as log:
@@ -96,8 +101,11 @@ class Pod:
             source = OBJECTS / "configmap" / volume["configMap"]["name"]
             assert source.exists() or volume["configMap"]["optional"]
         source.mkdir(parents=True, exist_ok=True)
-        if "hostPath" in volume and not source.is_mount():
-            system("mount", "-t", "tmpfs", "run", source)
+        if "hostPath" in volume:
+            if not source.is_mount():
+                system("mount", "-t", "tmpfs", "shm", source)
+            source /= Path(volume["hostPath"]["path"]).relative_to("/dev/shm")
+            source.mkdir(0o755, exist_ok=True)
         if secret := volume.get("secret"):
             whole = OBJECTS / "secret" / secret["secretName"]
             for key in [item["key"] for item in secret.get("items", [])] or os.listdir(whole):

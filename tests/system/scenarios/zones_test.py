@@ -75,7 +75,8 @@ def test_can_stop_counts_who_is_down_and_who_keeps_no_proof():
     expect(3, "--zone", "a", saying="g0-r4 does not answer")
     expect(0, "--zone", "c")
     expect(0, "g0-r1")
-    cluster.start(0, 4, "--proofs", "nowhere")
+    cluster.start(0, 4, prefix=("unshare", "--mount", "sh", "-ec",
+                                'mount -t tmpfs shm /dev/shm; exec "$@"', "sh"))
     cluster.wait_ready()
     expect(2, "--zone", "a", saying="g0-r4 would come back")
     expect(0, "g0-r1")

@@ -115,7 +115,7 @@ class Monitor final : public http::Handler {
     UnixMs time = 0;
     std::ifstream(options_.data_folder / kBackupNote) >> time;
     return text +
-           metric({"last_backup_unix_ms", "When the last verified backup began, or 0", time});
+           in_base_unit({"last_backup_unix_ms", "When the last verified backup began, or 0", time});
   }
 
   // Empty if its unit needs no change.
