@@ -31,7 +31,8 @@ TEST(PreviousRelease, HasTheFieldsThatFormat4Added) {
     EXPECT_FALSE(previous::lacks(bytes, 4)) << name_of(command);
     EXPECT_EQ(previous::first_format_with(bytes), 4) << name_of(command);
     ++bytes[1];
-    EXPECT_EQ(previous::first_format_with(bytes), 5) << name_of(command);
+    EXPECT_EQ(previous::first_format_with(bytes), std::holds_alternative<AddSeats>(command) ? 5 : 6)
+        << name_of(command);
     EXPECT_TRUE(previous::lacks(bytes, 4)) << name_of(command);
   }
 }

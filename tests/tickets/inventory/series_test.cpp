@@ -19,6 +19,36 @@ class Tour : public testing::Test, public Rig {
     return package;
   }
 
+  static api::Result keyed(Rig& rig, const api::Command& command, api::EventId event,
+                           uint64_t key) {
+    const Bytes bytes = encode(command);
+    return rig.run({.kind = kind_of(command),
+                    .from_operator = true,
+                    .scope = event,
+                    .id = {{7, key}},
+                    .command = bytes});
+  }
+  // Always under the same key.
+  static api::Status hold_once(Rig& rig, api::EventId date) {
+    return status_of(keyed(rig, api::HoldBest{1, 1}, date, 1));
+  }
+  // Long enough for the refusals of dates that do not exist to leave memory.
+  static void idle(Rig& rig) {
+    for (int sweeps = 0; sweeps < 4; ++sweeps) {
+      rig.checkpoint();
+      rig.wait(1);
+    }
+  }
+  static api::ReserveEvent reservation(const std::string& name, const api::Manifest& manifest) {
+    return {.name = name,
+            .manifest = manifest_checksum(manifest),
+            .digest = manifest_digest(manifest),
+            .is_series = manifest.sections.empty()};
+  }
+  api::EventId reserve_series(const std::string& name) {
+    return get<api::EventEntry>(reservation(name, api::series_manifest({})), api::kCatalogue).event;
+  }
+
   static tenants::Tenant& tour_in(Rig& rig) { return rig.group().tenants().of(kTour); }
 
   // The target restarts after each crate. Returns whether its copy is complete.
@@ -135,6 +165,128 @@ TEST_F(Tour, AMoveThatFailsLeavesNoDateAtItsTarget) {
   EXPECT_FALSE(has_date());
 }
 
+TEST_F(Tour, ADateWhoseCreationWasCutShortCanBeArchived) {
+  create(one_row(8), night(1));
+  get<api::Held>(same_two(1, 1, 1), kTour);
+  EXPECT_EQ(status(api::Archive{.listed = true}, night(2)), api::Status::kOk);
+  restart();
+  EXPECT_EQ(status(api::CreateEvent{pack(one_row(8))}, night(2)), api::Status::kEventArchived);
+  EXPECT_EQ(status(api::HoldBest{2, 1}, night(1)), api::Status::kOk);
+}
+
+// Its group could retire before the series exists, and its heir would archive the whole series.
+TEST_F(Tour, ADateIsNotArchivedBeforeItsSeriesExists) {
+  const api::EventId date = api::date_id(api::series_id(2, 0), 1);
+  EXPECT_EQ(status(api::Archive{.listed = true}, date), api::Status::kUnknownEvent);
+  EXPECT_EQ(status(api::Archive{.listed = true}, api::tenant_of(date)), api::Status::kOk);
+  EXPECT_EQ(status(api::Archive{.listed = true}, date), api::Status::kEventArchived);
+}
+
+TEST_F(Tour, AKeyThatReservedADateIsNoRetryForAnotherSeries) {
+  api::ReserveEvent date = reservation("oslo", one_row(8));
+  date.series = reserve_series("spring");
+  const api::Result first = keyed(*this, date, api::kCatalogue, 1);
+  ASSERT_EQ(status_of(first), api::Status::kOk);
+  EXPECT_EQ(keyed(*this, date, api::kCatalogue, 1), first);
+  for (const api::EventId other : {reserve_series("autumn"), api::EventId{0}}) {
+    date.series = other;
+    EXPECT_EQ(status_of(keyed(*this, date, api::kCatalogue, 1)), api::Status::kIdReused);
+  }
+}
+
+TEST_F(Tour, ACreationWithoutAKeyCanBeRepeated) {
+  ASSERT_EQ(reserve_series("tour"), kTour);
+  EXPECT_EQ(reserve_series("tour"), kTour);
+  create(api::series_manifest({.max_per_buyer = 400, .hold_ms = 500}), kTour);
+  api::ReserveEvent date = reservation("oslo", one_row(8));
+  date.series = kTour;
+  for (int tries = 0; tries < 2; ++tries) {
+    EXPECT_EQ(get<api::EventEntry>(date, api::kCatalogue).event, night(1));
+    create(one_row(8), night(1));
+    group().catalogue().note_home(kTour, 1, 1);
+  }
+  for (const api::EventId other : {reserve_series("autumn"), api::EventId{0}}) {
+    date.series = other;
+    EXPECT_EQ(status(date, api::kCatalogue), api::Status::kNameTaken);
+  }
+}
+
+TEST_F(Tour, AHoldThatCameBeforeItsDateStaysRefused) {
+  ASSERT_EQ(hold_once(*this, night(1)), api::Status::kUnknownEvent);
+  restart();
+  create(one_row(8), night(1));
+  EXPECT_EQ(hold_once(*this, night(1)), api::Status::kUnknownEvent);
+  ASSERT_EQ(hold_once(*this, night(2)), api::Status::kUnknownEvent);
+  idle(*this);
+  create(one_row(8), night(2));
+  EXPECT_EQ(hold_once(*this, night(2)), api::Status::kUnknownEvent);
+}
+
+TEST_F(Tour, RefusalsForTheDatesOfNoSeriesLeaveMemoryAndStayInForce) {
+  const api::EventId date = api::date_id(api::series_id(2, 0), 1);
+  ASSERT_EQ(hold_once(*this, date), api::Status::kUnknownEvent);
+  idle(*this);
+  EXPECT_EQ(group().tenants().find(date), nullptr);
+  create(api::series_manifest({}), api::tenant_of(date));
+  create(one_row(8), date);
+  EXPECT_EQ(hold_once(*this, date), api::Status::kUnknownEvent);
+}
+
+TEST_F(Tour, ADatesRefusalsMoveWithItsSeriesAndLeaveNothingBehind) {
+  ASSERT_EQ(hold_once(*this, night(1)), api::Status::kUnknownEvent);
+  restart();
+  tour_in(*this).settle({.bound_for = 1});
+  tour_in(target).settle({.stay = tenants::Stay::kArriving});
+  for (const CopyStage stage : {CopyStage::kBulk, CopyStage::kImage, CopyStage::kLoad}) {
+    ship(stage);
+    ASSERT_EQ(hold_once(*this, night(2)), api::Status::kUnknownEvent);
+    idle(*this);
+  }
+  tour_in(*this).settle({.stay = tenants::Stay::kFrozen, .bound_for = 1});
+  ASSERT_TRUE(ship(CopyStage::kChanges));
+  tour_in(target).resume({}, {now(), now()});
+  idle(target);
+  restart();
+  tour_in(*this).settle({.stay = tenants::Stay::kAway});
+  checkpoint();
+  for (const api::EventId date : {night(1), night(2)}) {
+    target.create(one_row(8), date);
+    EXPECT_EQ(hold_once(target, date), api::Status::kUnknownEvent);
+    store().view()->scan(state::Key::whole_event(date), {}, [](ByteView, ByteView) {
+      ADD_FAILURE() << "the source has kept a row";
+      return false;
+    });
+  }
+}
+
+TEST_F(Tour, AnHeirKeepsEachDatesRefusalsWithThatDate) {
+  const api::EventId date = api::date_id(api::series_id(2, 1), 1);
+  ASSERT_EQ(hold_once(target, date), api::Status::kUnknownEvent);
+  results::Remains remains = target.group().tenants().remains();
+  for (const auto& [event, streak] : remains.take(kMiB))
+    group().tenants().of(event).inherit(event, streak);
+  group().tenants().of(date).settle({.epoch = 1});
+  restart();
+  EXPECT_EQ(status_of(keyed(*this, api::Pause{}, date, 1)), api::Status::kIdReused);
+}
+
+TEST_F(Tour, ATargetAwaitsTheLoadOfALargeDate) {
+  create(api::grid_manifest(60, 40, 25), night(1));
+  for (api::BuyerId buyer = 1; buyer <= 60'000; ++buyer) {
+    const auto held = get<api::Held>(api::HoldBest{buyer, 1}, night(1));
+    get<api::Purchased>(api::Purchase{held.hold, std::to_string(buyer)}, night(1));
+  }
+  tour_in(target).settle({.stay = tenants::Stay::kArriving});
+  tour_in(*this).ship(CopyStage::kBulk, {});
+  tenants::Round round = tour_in(*this).ship(CopyStage::kImage, {}).value();
+  api::EventId event = kTour;
+  const Bytes crate = round.pack(64 * kMiB);
+  tenants::Item item;
+  for (Reader reader(crate); !reader.done() && reader.get(item);)
+    tour_in(target).receive(item, event);
+  EXPECT_NE(tour_in(target).long_load(), nullptr);
+}
+
 TEST_F(Tour, ARestoreGivesOutNoLostIdAgain) {
   const auto reserve = [this](const std::string& name, api::EventId series) {
     return get<api::EventEntry>(
@@ -198,9 +350,17 @@ TEST_F(Tour, EveryNewCommandWaitsForTheSwitch) {
   for (const api::Command& command : std::vector<api::Command>{
            api::ReserveEvent{.is_series = true}, api::ReserveEvent{.series = kTour},
            same_two(1, 1, 2), api::ChangeOrder{}, api::HoldBest{.replaces = {0, 1}},
-           api::Refund{1, {}, "list"}, api::SetAside{.allow_empty = true}}) {
+           api::Refund{1, {}, "list"}, api::SetAside{.allow_empty = true},
+           api::HoldSeats{.replaces = {0, 1}}, api::HoldStanding{.replaces = {0, 1}},
+           api::ReadManifest{.even_archived = true},
+           api::Archive{.consumers = std::vector<api::Consumer>{}}, api::CancelEvent{},
+           api::AddConsumer{}, api::DropConsumer{}, api::ListConsumers{}, api::ReadFeed{},
+           api::Acknowledge{}}) {
     EXPECT_TRUE(api::previous::lacks(encode(command), kPreviousFormat)) << name_of(command);
   }
+  format = kPreviousFormat;
+  EXPECT_EQ(status(api::CreateEvent{pack(api::series_manifest({}))}, api::series_id(2, 0)),
+            api::Status::kInvalid);
 }
 
 }  // namespace

@@ -18,8 +18,9 @@ class TimeInDoubt : public testing::Test {
     send(1, api::CreateEvent{api::pack(manifest)}, 1000);
   }
 
-  api::Result send(uint64_t id, const api::Command& command, UnixMs time, uint32_t doubt_ms = 0) {
-    const Call call(api::event_id(1, 0), {{1, 1}, id}, command);
+  api::Result send(uint64_t id, const api::Command& command, UnixMs time, uint32_t doubt_ms = 0,
+                   api::EventId event = api::event_id(1, 0)) {
+    const Call call(event, {{1, 1}, id}, command);
     const Stamp stamp{position_of(++index_, 0), time};
     service_.begin_entry({.index = index_, .time = time, .doubt_ms = doubt_ms});
     state::LastAnswer sink;
@@ -64,6 +65,21 @@ TEST_F(TimeInDoubt, CoversAChannelsOwnTimes) {
   const api::HoldSeats in_club{.buyer = 1, .seats = {{5, 1}}, .channel = "club"};
   EXPECT_TRUE(is_put_off(send(3, in_club, 19'000, 2000)));
   EXPECT_EQ(api::status_of(send(3, in_club, 19'500)), api::Status::kOk);
+}
+
+TEST_F(TimeInDoubt, PutsOffAPackageIfItsSeriesOrADateOpensOrCloses) {
+  constexpr api::EventId kTour = api::series_id(1, 0);
+  constexpr api::EventId kNight = api::date_id(kTour, 1);
+  api::Manifest night = api::grid_manifest(1, 1, 20);
+  night.terms.closes_at = 50'000;
+  send(2, api::CreateEvent{pack(api::series_manifest({.opens_at = 10'000}))}, 1000, 0, kTour);
+  send(3, api::CreateEvent{pack(night)}, 1000, 0, kNight);
+  const api::HoldPackage package{1, {{kNight}}, api::Best{2}};
+  EXPECT_TRUE(is_put_off(send(4, package, 9000, 2000, kTour)));
+  EXPECT_TRUE(std::holds_alternative<api::Held>(send(4, package, 10'000, 2000, kTour)));
+  EXPECT_TRUE(is_put_off(send(5, package, 49'000, 2000, kTour)));
+  EXPECT_TRUE(is_put_off(send(0, api::ReadAvailability{}, 49'000, 2000, kTour)));
+  EXPECT_EQ(api::status_of(send(5, package, 50'000, 2000, kTour)), api::Status::kClosed);
 }
 
 }  // namespace

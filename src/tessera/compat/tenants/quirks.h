@@ -9,7 +9,7 @@ namespace tessera::quirk {
 constexpr Quirk kOnlyPlainManifests{1};
 // Group 0 refuses to create an event that was reserved in a group which has retired.
 constexpr Quirk kHeirCreatesNothing{2};
-// An event is created in the same way whatever its ID's top bit.
+// An event is created and archived in the same way whatever its ID's top bit.
 constexpr Quirk kNoSeries{5};
 // A residence's `epoch` and `entered` may fall.
 constexpr Quirk kRecordRunsBackwards{2};

@@ -45,7 +45,7 @@ struct Sold {
   Checksum payload_checksum;
 };
 
-// Only requests before format 4 write it. It has no record in the feed of orders.
+// Only requests before format 6 write it. It has no record in the feed of orders.
 struct Refunded {
   static constexpr size_t kFirstFields = 2;
   OrderNumber order = 0;
@@ -153,7 +153,7 @@ struct Repacked {
   bool by_change = false;
 };
 
-// As Refunded, from format 4 on.
+// As Refunded, from format 6 on.
 struct RefundedTied {
   using Growable = void;
   OrderNumber order = 0;

@@ -39,6 +39,16 @@ uint64_t size_of(const tenants::Tenant& tenant, uint64_t requests) {
   return bytes;
 }
 
+// Whether the general sale, or a channel's, differs between the two times.
+bool opens_or_closes(const inventory::EventState& state, UnixMs first, UnixMs last) {
+  const auto changes = [&](UnixMs opens_at, UnixMs closes_at) {
+    return state.sale_at(first, opens_at, closes_at) != state.sale_at(last, opens_at, closes_at);
+  };
+  return changes(0, 0) || std::ranges::any_of(state.channels().by_name(), [&](const auto& named) {
+           return changes(named.second.opens_at, named.second.closes_at);
+         });
+}
+
 }  // namespace
 
 Custody::Custody(state::Store& store, tenants::Group& group, ByteView secret)
@@ -64,22 +74,19 @@ void Custody::pass_time(const EntryStart& entry) {
 }
 
 bool Custody::turns_on_the_time(const Request& request, UnixMs time) const {
-  return is_one_of<api::HoldSeats, api::HoldBest, api::HoldStanding, api::ReadAvailability,
-                   api::Archive>(request.command) &&
+  return is_one_of<api::HoldSeats, api::HoldBest, api::HoldStanding, api::HoldPackage,
+                   api::ReadAvailability, api::Archive>(request.command) &&
          sale_is_in_doubt(request.scope, time);
 }
 
 bool Custody::sale_is_in_doubt(api::EventId id, UnixMs time) const {
   const inventory::Event* event = holdings_.tenants.seats_of(id);
   if (event == nullptr) return false;
-  const inventory::EventState& state = event->state();
-  const auto changes = [&](UnixMs opens_at, UnixMs closes_at) {
-    return state.sale_at(time, opens_at, closes_at) !=
-           state.sale_at(time + doubt_ms_, opens_at, closes_at);
+  const auto in_doubt = [&](const inventory::Event* one) {
+    return opens_or_closes(one->state(), time, time + doubt_ms_);
   };
-  return changes(0, 0) || std::ranges::any_of(state.channels().by_name(), [&](const auto& named) {
-           return changes(named.second.opens_at, named.second.closes_at);
-         });
+  return api::is_series(id) ? std::ranges::any_of(holdings_.tenants.find(id)->events(), in_doubt)
+                            : in_doubt(event);
 }
 
 void Custody::rewind(uint64_t ms, UnixMs now) {

@@ -135,7 +135,7 @@ api::StepTaken Estate::take(const Refusals& step, Stamp /*stamp*/) {
     const Residence known = holdings_.tenants.residence_of(event);
     if (known.stay == Stay::kAway && known.peer == step.from &&
         !holdings_.tenants.is_archived(event))
-      holdings_.tenants.of(event).inherit(streak);
+      holdings_.tenants.of(event).inherit(event, streak);
   }
   return {};
 }

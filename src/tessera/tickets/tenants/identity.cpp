@@ -42,7 +42,11 @@ std::optional<results::Identity> identity_of(const Request& request) {
   const api::Origin origin = reserve->origin != api::Origin{}
                                  ? reserve->origin
                                  : api::Origin{reserve->digest, reserve->digest};
-  return identity_from(origin, tag, reserve->name, reserve->expected_demand, reserve->group);
+  // A plain event's leaves the series out, so that it matches those that format 5 has stored.
+  if (!reserve->is_series && reserve->series == 0)
+    return identity_from(origin, tag, reserve->name, reserve->expected_demand, reserve->group);
+  return identity_from(origin, tag, reserve->name, reserve->expected_demand, reserve->group,
+                       reserve->is_series, reserve->series);
 }
 
 }  // namespace tessera::tenants

@@ -36,6 +36,13 @@ Result archive_event(Turn& turn, const api::Archive& command, const Request& req
   return status;
 }
 
+// Only a live series takes its archived dates along when its group retires.
+bool may_archive_uncreated(const Turn& turn, const Request& request) {
+  if (api::is_date(request.scope) && !quirk::kNoSeries.in(request.format))
+    return turn.tenant().show(api::tenant_of(request.scope)).seats() != nullptr;
+  return !api::is_group_scope(request.scope);
+}
+
 void read_archived(state::Store& store, const Request& request, const inventory::Reply& reply) {
   api::Command command;
   const auto* read = parse(request, command) ? std::get_if<api::ReadManifest>(&command) : nullptr;
@@ -102,7 +109,7 @@ Result Group::run(Turn& turn, T& command, const Request& request, UnixMs now) {
   } else {
     inventory::Event* const event = turn.seats();
     if constexpr (std::same_as<T, api::Archive>) {
-      if (event == nullptr && command.listed && !api::is_group_scope(request.scope)) {
+      if (event == nullptr && command.listed && may_archive_uncreated(turn, request)) {
         turn.archive();
         return Status::kOk;
       }

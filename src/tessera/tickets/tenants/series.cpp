@@ -2,6 +2,7 @@
 #include "tessera/base/hooks.h"
 #include "tessera/tickets/inventory/reads.h"
 #include "tessera/tickets/inventory/tied_writes.h"
+#include "tessera/tickets/results/saved.h"
 #include "tessera/tickets/tenants/tenant.h"
 
 namespace tessera::tenants {
@@ -13,8 +14,43 @@ Tenant::Dates& Tenant::dates() const {
 
 const Show& Tenant::look_up_date(api::EventId event) const {
   if (own_.archived_) return own_;
-  const Show& show = dates().shows.try_emplace(event, lane(), event).first->second;
-  return *(dates_->recent_place(event) = &show);
+  const auto [entry, is_new] = dates().shows.try_emplace(event, lane(), event);
+  if (is_new) entry->second.results_.reload();
+  return *(dates_->recent_place(event) = &entry->second);
+}
+
+Show& Tenant::place_show(api::EventId event) {
+  return api::is_date(event) ? dates().shows.try_emplace(event, lane(), event).first->second : own_;
+}
+
+void Tenant::recall_dates() {
+  if (!api::is_series(id())) return;
+  const std::shared_ptr<const state::View> view = lane().store.view();
+  const api::EventId last = api::date_id(id(), UINT16_MAX);
+  for (api::EventId after = id(); after < last;) {
+    after = results::first_saved_event(*view, after + 1).value_or(UINT64_MAX);
+    if (after < UINT64_MAX && api::tenant_of(after) == id()) std::ignore = date(after);
+  }
+}
+
+bool Tenant::unload_date(Show& date) {
+  if (residence().in_transit() || !date.results_.unload()) return false;
+  dates_->erase(date.id());
+  return true;
+}
+
+Chore Tenant::long_load() const {
+  Chore all = own_.long_load();
+  if (!dates_) return all;
+  for (const auto& [id, show] : dates_->shows) {
+    if (Chore next = show.long_load()) {
+      all = [before = std::move(all), next = std::move(next)] {
+        if (before) before();
+        next();
+      };
+    }
+  }
+  return all;
 }
 
 std::vector<Show*> Tenant::shows() {
@@ -33,7 +69,8 @@ void Tenant::link(Show& show) {
 
 // A gateway needs them to read a package's retry, and to write its stored answer.
 void Tenant::keep_labels(const Show& date) const {
-  if (&date == &own_ || !own_.seats_ || own_.seats_->state().holds().issued() == 0) return;
+  if (&date == &own_ || !date.seats_ || !own_.seats_) return;
+  if (own_.seats_->state().holds().issued() == 0) return;
   const inventory::Event& seats = *date.seats_;
   const api::PackedManifest labels{
       seats.state().revision() == 0 ? seats.first_layout().packed : seats.packed_manifest()(),
@@ -65,6 +102,7 @@ void Tenant::give_up_date(api::EventId event, UnixMs now) {
 }
 
 void Tenant::drop_dates() {
+  recall_dates();
   if (!dates_) return;
   for (auto& [id, show] : dates_->shows) show.drop();
   dates_ = nullptr;

@@ -62,6 +62,7 @@ std::optional<Round> Tenant::ship(inventory::CopyStage stage, api::Rate rate) {
                 .frozen_at = known.frozen_at,
                 .pinned = known.pinned || known.pin_there,
                 .rate = rate};
+  if (stage == inventory::CopyStage::kBulk) recall_dates();
   std::optional<Round> round = own_.ship(stage, rate, complete);
   if (round && dates_ && !ship_dates(stage, *round)) return std::nullopt;
   return round;

@@ -18,8 +18,8 @@ class alignas(kCacheLineBytes) Tenant {
   Tenant(Lane& lane, api::EventId id) : own_(lane, id) {}
 
   [[nodiscard]] api::EventId id() const { return own_.id(); }
-  // The event must be one of its own. An unknown date gets a vacant one, which lasts at least until
-  // the next sweep. An archived series stands for all its dates.
+  // The event must be one of its own. An unknown date gets a vacant one, which may wait for the
+  // disk, and lasts at least until the next sweep. An archived series stands for all its dates.
   [[nodiscard]] const Show& show(api::EventId event) const {
     return api::is_date(event) ? date(event) : own_;
   }
@@ -48,14 +48,16 @@ class alignas(kCacheLineBytes) Tenant {
   // While it arrives: takes an item of a round, but for the last. It may wait for the disk, and may
   // return a chore. `event` is its own at the start of a crate, and follows the items from there.
   Chore receive(const Item& item, api::EventId& event);
-  // While it arrives: a chore that ends once its image is loaded. Null unless that may take long.
-  Chore long_load() { return own_.long_load(); }
+  // While it arrives: a chore that ends once its images are loaded. Null unless that may take long.
+  [[nodiscard]] Chore long_load() const;
   // Whether it has received all that its source had.
   [[nodiscard]] bool is_complete(const Complete& complete) const {
     return own_.seats_ && likeness() == complete.likeness;
   }
-  // Before its event is created: takes the stored refusals of the group where it was reserved.
-  void inherit(const results::Streak& refusals) { own_.results_.adopt_unknown(refusals); }
+  // Before the event is created: takes the stored refusals of the group where it was reserved.
+  void inherit(api::EventId event, const results::Streak& refusals) {
+    show_to_change(event).results_.adopt_unknown(refusals);
+  }
   // Ends its move, if it has one. It must not be frozen.
   void call_off_move();
 
@@ -108,6 +110,12 @@ class alignas(kCacheLineBytes) Tenant {
   // In series.cpp.
   [[nodiscard]] Dates& dates() const;
   [[nodiscard]] const Show& look_up_date(api::EventId event) const;
+  // At a start: as show_to_change, but a new one does not look for stored results.
+  Show& place_show(api::EventId event);
+  // Brings back the dates that have left memory with their refusals. It may wait for the disk.
+  void recall_dates();
+  // Gives back the memory of a vacant date, unless a move or the store still needs it.
+  bool unload_date(Show& date);
   // By ID, so its own comes first.
   std::vector<Show*> shows();
   // For one that has just got its seats.
@@ -121,7 +129,7 @@ class alignas(kCacheLineBytes) Tenant {
 
   void save_record(Residence next);
   void set_record(Residence next);
-  // Whether it has nothing but the refusals of writes to events that do not exist.
+  // Whether it has nothing, its dates apart, but refusals from before its creation.
   [[nodiscard]] bool is_vacant() const {
     return !record_ && !api::is_group_scope(id()) && own_.is_vacant();
   }

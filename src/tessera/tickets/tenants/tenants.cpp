@@ -41,7 +41,7 @@ void Tenants::load_seats(ForEach for_each) {
     Reader reader(value);
     const auto presence = read_stored<Presence>(reader, "the list of events");
     const EventId event = state::number_in(id);
-    Show& show = place(api::tenant_of(event)).show_to_change(event);
+    Show& show = place(api::tenant_of(event)).place_show(event);
     show.dormant_ = presence == Presence::kDormant || presence == Presence::kComing;
     show.archived_ = presence == Presence::kArchived;
     if (!show.archived_ && presence != Presence::kComing) live.push_back(&show);

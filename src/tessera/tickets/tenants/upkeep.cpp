@@ -118,13 +118,18 @@ void Tenants::sweep(UnixMs now) {
   lane_.recorder.begin_entry(now);
   for (size_t passed = 0; passed < kClientsPerStep && !sweeping_.empty(); sweeping_.pop_back()) {
     const api::EventId id = sweeping_.back();
-    Show& show = show_of(id);
+    Show* const found = find_show(id);
+    if (found == nullptr) continue;  // A date that has left with its series.
+    Show& show = *found;
     passed += 1 + show.results_.resident_clients();
     show.results_.sweep();
     show.unswept_ = false;
-    const Tenant& tenant = of(id);
-    const bool vacant = !api::is_date(id) && tenant.is_vacant();
-    if (vacant && !tenant.dates_ && show.results_.unload()) {
+    Tenant& tenant = of(id);
+    const bool is_date = api::is_date(show.id());
+    const bool vacant = is_date ? show.is_vacant() : tenant.is_vacant();
+    if (vacant && is_date && tenant.unload_date(show)) continue;
+    const bool has_dates = tenant.dates_ && !tenant.dates_->shows.empty();
+    if (vacant && !has_dates && show.results_.unload()) {
       all_.erase(id);
     } else if (vacant || show.results_.resident_clients() > 0) {
       show.enlist(show.unswept_, lane_.unswept);

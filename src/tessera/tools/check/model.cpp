@@ -29,7 +29,8 @@ api::Result Model::apply(const Recorded& call) {
   if (archiving != nullptr && api::is_series(event) && live_.size() > 1) return Status::kDatesLive;
   const auto found = live_.find(event);
   if (found == live_.end()) {
-    if (archiving == nullptr || !archiving->listed || api::is_group_scope(event))
+    if (archiving == nullptr || !archiving->listed || api::is_group_scope(event) ||
+        (api::is_date(event) && !live_.contains(api::tenant_of(event))))
       return Status::kUnknownEvent;
     archive(event);
     return Status::kOk;
