@@ -1738,7 +1738,7 @@ components:
         previous: {$ref: "#/components/schemas/Decimal", description: "In the same event, or 0"}
         kind:
           type: string
-          enum: [purchased, refunded, changed, restored]
+          enum: [purchased, refunded, exchanged, taken, transferred, received, restored]
           description: >-
             A change gives a record for each order that it takes from or makes. `restored` voids the
             event's records between `previous` and `id`, and has no `time` or `order`.

@@ -207,7 +207,7 @@ class Api(ClusterTest):
 
         first = sell()
         better = do("createHold", buyer=1, seats=seats(10), standing=floor(1))["hold"]
-        changed = do("changeOrder", first, hold=better, give_up={"standing": floor(1)},
+        changed = do("changeOrder", first, hold=better, give_up={"standing": floor(3)},
                      pass_on={"standing": floor(1)}, to=2**63)
         self.assertEqual(changed["difference"], 5000)
         do("setAside", "club", areas=[{"section": "Stalls", "row": "B"}], standing=[floor(10)])

@@ -94,7 +94,7 @@ class Warehouse(ClusterTest):
         hold = post("holds", {"buyer": buyer} | floor(4))["hold"]
         order = post(f"holds/{hold}/purchase", {"reference": buyer, "payload": "secret"})["order"]
         post(f"orders/{order}/refund", floor(1))
-        post(f"orders/{order}/change", {"give_up": floor(1), "pass_on": floor(1), "to": "0"})
+        post(f"orders/{order}/change", {"give_up": floor(2), "pass_on": floor(1), "to": "0"})
 
     def sell_a_tour(self) -> list[str]:
         """One package, of which a date is then cancelled. Returns the series and its dates."""

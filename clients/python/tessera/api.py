@@ -650,7 +650,8 @@ FeedRecord = TypedDict("FeedRecord", {
     "previous": Decimal,
     # A change gives a record for each order that it takes from or makes. `restored` voids the
     # event's records between `previous` and `id`, and has no `time` or `order`.
-    "kind": Literal["purchased", "refunded", "changed", "restored"],
+    "kind": Literal["purchased", "refunded", "exchanged", "taken", "transferred", "received",
+        "restored"],
     "time": NotRequired[Time],
     # As it was just afterwards, without its payload
     "order": NotRequired[Order],

@@ -647,7 +647,7 @@ export interface FeedRecord {
   previous: Decimal;
   /** A change gives a record for each order that it takes from or makes. `restored` voids the
    * event's records between `previous` and `id`, and has no `time` or `order`. */
-  kind: "purchased" | "refunded" | "changed" | "restored";
+  kind: "purchased" | "refunded" | "exchanged" | "taken" | "transferred" | "received" | "restored";
   time?: Time;
   /** As it was just afterwards, without its payload */
   order?: Order;
@@ -711,7 +711,7 @@ export interface GetHealthAnswer {
 }
 
 export interface CreateHoldFields extends WriteOptions {
-  buyer: Decimal | bigint | number;
+  buyer: Decimal | number;
   seats?: SeatLabels;
   best?: Best;
   standing?: StandingCount;
@@ -726,7 +726,7 @@ const createHold: Route = {name: "createHold", method: "POST", path: ["/v1/event
   query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface HoldPackageFields extends WriteOptions {
-  buyer: Decimal | bigint | number;
+  buyer: Decimal | number;
   parts: Array<Wish>;
   /** The best seats that are free on all the dates. The parts then ask for no seats */
   same_seats?: Best;

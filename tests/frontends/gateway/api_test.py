@@ -53,7 +53,7 @@ class Operations(ClusterTest):
             self.assertEqual(operator.post(f"{books}/acknowledge", cut).status, 400)
             self.assertEqual(operator.post("/v1/consumers/mail/acknowledge", receipt).status, 400)
             self.assertEqual(operator.post(f"{books}/acknowledge", receipt).status, 200)
-        self.assertLessEqual({"purchased", "changed"}, kinds)
+        self.assertLessEqual({"purchased", "transferred", "received"}, kinds)
         empty = {"receipt": page["receipt"]}
         self.assertEqual(operator.post(f"{books}/acknowledge", empty).status, 200)
         operator.post(f"{books}/drop")

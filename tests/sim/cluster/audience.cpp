@@ -43,6 +43,11 @@ void Audience::create(api::EventId event) {
   make_call(event, creation(event));
 }
 
+void Audience::create_and_archive(api::EventId date) {
+  to_archive_.emplace(date, false);
+  create(date);
+}
+
 api::Command Audience::creation(api::EventId event) const {
   if (api::is_series(event))
     return api::CreateEvent{pack(api::series_manifest({.max_per_buyer = 12, .hold_ms = 700}))};
@@ -123,9 +128,7 @@ void Audience::follow_with_change(const Attempt& answered) {
   const api::Result result = decode<api::Result>(answered.result).value();
   const api::Command command = decode<api::Command>(answered.operation->command).value();
   const auto then = [this](api::EventId scope, const api::Command& next) {
-    ++open_;
-    cluster_.scheduler().after(random_.skewed(0ms, 50ms),
-                               [=, this] { --open_, make_call(scope, next); });
+    call_later(random_.skewed(0ms, 50ms), scope, next);
   };
   const auto* hold = std::get_if<api::HoldBest>(&command);
   if (const auto* held = std::get_if<api::Held>(&result)) {
@@ -164,6 +167,11 @@ void Audience::make_call(api::EventId event, const api::Command& command) {
   begin(buyer, std::make_shared<const Operation>(std::move(operation)));
 }
 
+void Audience::call_later(Duration delay, api::EventId event, const api::Command& command) {
+  ++open_;
+  cluster_.scheduler().after(delay, [=, this] { --open_, make_call(event, command); });
+}
+
 void Audience::repeat_old_write() {
   const Attempt& old = history_[history_.size() - random_.skewed(1, history_.size())];
   if (old.operation->writes()) begin(random_.below(buyers_.size()), old.operation);
@@ -194,6 +202,11 @@ void Audience::ended(Attempt& attempt) {
   const api::EventId event = attempt.operation->scope;
   if (attempt.answered()) {
     --open_;
+    if (archives(event)) {
+      if (!std::exchange(to_archive_.at(event), true))
+        call_later(random_.skewed(1ms, 1s), event, api::Archive{.force = true});
+      return;
+    }
     shoppers_.at(event).learn(attempt);
     if (shape_.changes_orders && buying_) follow_with_change(attempt);
     const bool exists =

@@ -24,6 +24,9 @@ class Audience {
 
   // The second step of creation. From its answer on, the event is on sale.
   void create(api::EventId event);
+  // For a date that is archived soon after its creation, and is never among the events.
+  void create_and_archive(api::EventId date);
+  [[nodiscard]] bool archives(api::EventId event) const { return to_archive_.contains(event); }
   // Calls come at random times while this is set.
   void set_buying(bool buying);
   // Sends some earlier writes again, and reads all that each event has.
@@ -52,6 +55,7 @@ class Audience {
   void follow_with_change(const Attempt& answered);
   api::Command draw_command(api::EventId event);
   void make_call(api::EventId event, const api::Command& command);
+  void call_later(Duration delay, api::EventId event, const api::Command& command);
   void begin(size_t buyer, std::shared_ptr<const Operation> operation);
   void ended(Attempt& attempt);
   void repeat_old_write();
@@ -63,6 +67,7 @@ class Audience {
   std::vector<Buyer> buyers_;  // The first has the operator's key.
   std::vector<api::EventId> events_;
   std::map<api::EventId, Tickets> shoppers_;
+  std::map<api::EventId, bool> to_archive_;  // With whether that has been asked for.
   History history_;
   std::map<std::pair<api::EventId, api::OrderId>, api::Places> to_exchange_;
   size_t open_ = 0;

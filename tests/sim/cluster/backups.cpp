@@ -190,8 +190,10 @@ void Backups::restore(const Backup& backup) const {
     if (!attempt.answered() || !attempt.operation->writes() || attempt.ended >= backup.began)
       continue;
     const api::EventId event = attempt.operation->scope;
-    require(answers_as_before(services.at(homes.at(api::tenant_of(event))), attempt),
-            "backup: event {} has lost its write at {}", event, attempt.stamp.position >> 16);
+    service::TicketService& home = services.at(homes.at(api::tenant_of(event)));
+    if (audience_.archives(event) && home.custody().holdings().tenants.is_archived(event)) continue;
+    require(answers_as_before(home, attempt), "backup: event {} has lost its write at {}", event,
+            attempt.stamp.position >> 16);
   }
 }
 

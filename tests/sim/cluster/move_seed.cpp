@@ -151,14 +151,8 @@ class Story {
                   api::ReserveEvent{.name = fmt::format("date {}", ++dates_), .series = series_},
                   [this, sells](const std::optional<api::Result>& result, Stamp) {
                     const api::EventId date = std::get<api::EventEntry>(result.value()).event;
-                    if (sells) return --orders_open_, audience_.create(date);
-                    chief_.insist(date, decode<api::Command>(Tickets::creation(1s).command).value(),
-                                  [this, date](const std::optional<api::Result>&, Stamp) {
-                                    cluster_.scheduler().after(
-                                        random_.skewed(1ms, 1s), [this, date] {
-                                          order(date, api::Archive{.force = true}), --orders_open_;
-                                        });
-                                  });
+                    --orders_open_;
+                    sells ? audience_.create(date) : audience_.create_and_archive(date);
                   });
   }
 

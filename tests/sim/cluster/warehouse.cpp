@@ -63,7 +63,7 @@ std::span<const api::FeedRecord> Warehouse::records_of(api::EventId event) const
 }
 
 bool Warehouse::has_all_of(const inventory::Event& event) const {
-  if (records_of(event.id()).size() < inventory::OrderFeed::length_of(event)) return false;
+  if (records_of(event.id()).size() < inventory::OrderFeed(event).length()) return false;
   std::map<api::OrderId, api::Order> rows;
   for (const api::FeedRecord& record : records_of(event.id())) rows[record.order.id] = record.order;
   std::map<api::OrderId, api::Order> orders;
@@ -80,7 +80,7 @@ void Warehouse::check_restored(const inventory::Event& event) const {
           "backup: the feed of event {} skips records", event.id());
   const OrderFeed feed(event);
   // An event that the backup has thawed has leapt already, so its last record is that restore.
-  const size_t before = OrderFeed::length_of(event) - event.numbering().leaps().size();
+  const size_t before = event.state().orders().count() + event.state().edits().count();
   if (!event.numbering().leaps().empty()) {
     const api::FeedRecord last = feed.record(before + 1);
     require(

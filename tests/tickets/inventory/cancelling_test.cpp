@@ -62,7 +62,7 @@ struct MixedSale : Rig {
       seen.push_back(encode(get<api::OrderPage>(api::ExportOrders{.after = after, .limit = 100})));
     for (api::BuyerId buyer = 0; buyer < kBuyers; ++buyer)
       seen.push_back(encode(get<api::BuyerInfo>(api::ReadBuyer{buyer})));
-    for (uint64_t count = 1; count <= OrderFeed::length_of(seats()); ++count)
+    for (uint64_t count = 1; count <= OrderFeed(seats()).length(); ++count)
       seen.push_back(encode(OrderFeed(seats()).record(count)));
     return seen;
   }
@@ -94,7 +94,7 @@ TEST(Cancelling, KeepsOnlyTheNumberOfAnOrderThatWasWhole) {
   rig.create(api::grid_manifest(2, 10, 100));
   for (uint32_t seat = 0; seat < kOrders; ++seat) rig.buy(rig.hold(seat, {seat, 1}));
   EXPECT_EQ(rig.get<api::Refunded>(api::CancelEvent{}).places, kOrders);
-  EXPECT_EQ(OrderFeed::length_of(rig.seats()), 2 * kOrders);
+  EXPECT_EQ(OrderFeed(rig.seats()).length(), 2 * kOrders);
   const OrderEdits& edits = rig.seats().state().edits();
   EXPECT_EQ(edits.singles().size() + edits.cancellation().partly_gone.size(), 0);
 }

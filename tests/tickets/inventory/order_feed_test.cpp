@@ -46,14 +46,19 @@ TEST_F(OrdersFeed, EachRecordHasItsOrderAsItWasThen) {
   refund(1, 0);
   refund(1, 0);
   note(RecordKind::kRefunded, 1);
-  get<api::OrderChanged>(
-      api::ChangeOrder{.order = 1, .give_up = {{{3, 1}}}, .pass = {{{1, 1}}}, .to = 2});
-  note(RecordKind::kChanged, 1);
-  note(RecordKind::kChanged, 2);
+  const api::HoldId better = hold(1, {9, 1}).hold;
+  get<api::OrderChanged>(api::ChangeOrder{
+      .order = 1, .give_up = {{{3, 1}}}, .hold = better, .pass = {{{1, 1}}}, .to = 2});
+  note(RecordKind::kExchanged, 1);
+  expected.back().order.lineage = {};  // The transfer comes afterwards.
+  note(RecordKind::kTaken, 2);
+  note(RecordKind::kTransferred, 1);
+  note(RecordKind::kReceived, 3);
   seats().save_image();
   get<api::Refunded>(api::CancelEvent{});
   note(RecordKind::kRefunded, 1);
   note(RecordKind::kRefunded, 2);
+  note(RecordKind::kRefunded, 3);
   ASSERT_EQ(status(api::ErasePayload{1}), api::Status::kOk);
   EXPECT_EQ(unread(), expected);
 
@@ -66,7 +71,7 @@ TEST_F(OrdersFeed, EachRecordHasItsOrderAsItWasThen) {
   EXPECT_EQ(unread(), Records(expected.begin() + 2, expected.end()));
 }
 
-TEST_F(OrdersFeed, APackageTellsAChangeFromARefund) {
+TEST_F(OrdersFeed, APackageTellsAnExchangeFromARefund) {
   constexpr api::EventId kTour = api::series_id(1, 0);
   constexpr api::EventId kNight = api::date_id(kTour, 1);
   create(api::series_manifest({.hold_ms = 500}), kTour);
@@ -74,13 +79,16 @@ TEST_F(OrdersFeed, APackageTellsAChangeFromARefund) {
   const auto held = get<api::Held>(api::HoldPackage{1, {{kNight}}, api::Best{2}}, kTour);
   get<api::Purchased>(api::Purchase{held.hold}, kTour);
   const api::SeatNumber seat = held.parts[0].places.seats[0].first;
-  get<api::OrderChanged>(api::ChangeOrder{.order = 1, .give_up = {{{seat, 1}}}}, kNight);
+  const api::HoldId other = get<api::Held>(api::HoldBest{1, 1}, kNight).hold;
+  get<api::OrderChanged>(api::ChangeOrder{.order = 1, .give_up = {{{seat, 1}}}, .hold = other},
+                         kNight);
+  get<api::OrderChanged>(api::ChangeOrder{.order = 1, .give_up = {{{seat + 1, 1}}}}, kNight);
   get<api::Refunded>(api::Refund{1}, kTour);
   std::map<api::EventId, std::vector<RecordKind>> kinds;
   for (const api::FeedRecord& record : unread()) kinds[record.event].push_back(record.kind);
-  const std::vector expected{RecordKind::kPurchased, RecordKind::kChanged, RecordKind::kRefunded};
-  EXPECT_EQ(kinds[kTour], expected);
-  EXPECT_EQ(kinds[kNight], expected);
+  using enum RecordKind;
+  EXPECT_EQ(kinds[kTour], (std::vector{kPurchased, kExchanged, kRefunded, kRefunded}));
+  EXPECT_EQ(kinds[kNight], (std::vector{kPurchased, kExchanged, kTaken, kRefunded, kRefunded}));
 }
 
 TEST_F(OrdersFeed, APurchaseShowsTheRefundsFromBeforeTheSwitch) {
@@ -125,6 +133,52 @@ TEST_F(OrdersFeed, ARestoreRepeatsWhatItKeptVoidsWhatItLostAndReusesNoId) {
   for (const auto& [event, record, era] : page.receipt.last)
     EXPECT_EQ(status(api::Acknowledge{books, record, era}, event), api::Status::kOk);
   EXPECT_EQ(unread(), Records{});
+}
+
+TEST_F(OrdersFeed, ARestoreThatLeapsTwiceHasOneRecord) {
+  buy(hold(1, {0, 4}));
+  group().note_restore(now(), kEvent);
+  wait(10);
+  const api::FeedRecord of_spare = unread().back();
+  wait(5000);
+  const Bytes first_write = encode(api::Command{api::Pause{}});
+  group().note_write({.from_operator = true, .scope = kEvent, .command = first_write});
+  ASSERT_EQ(seats().numbering().leaps().size(), 2U);
+  refund(1, 0);
+
+  const Records records = unread();
+  ASSERT_EQ(records.size(), 4U);
+  EXPECT_EQ(records[2].kind, RecordKind::kRestored);
+  // So a consumer that has read the spare deletes that record too.
+  EXPECT_EQ(records[2].previous, of_spare.previous);
+  EXPECT_GT(records[2].id, of_spare.id);
+  EXPECT_EQ(records[3].previous, records[2].id);
+  EXPECT_EQ(records[3].order, get<api::Order>(api::ReadOrder{1}));
+}
+
+TEST_F(OrdersFeed, EachConsumersLagIsWhatItHasNotAcknowledged) {
+  add("mail");
+  const auto lags = [this] {
+    return get<api::ConsumerList>(api::ReadLags{consumers()}, api::group_scope(0)).lags;
+  };
+  EXPECT_EQ(lags(), std::vector<api::Lag>(2));
+  constexpr api::EventId kOther = kEvent + api::event_id(1, 0);
+  create(one_row(1), kOther);
+  buy(hold(1, {0, 4}));
+  acknowledge(unread().back());
+  wait(10);
+  get<api::Purchased>(api::Purchase{get<api::Held>(api::HoldBest{1, 1}, kOther).hold}, kOther);
+  wait(10);
+  refund(1, 0);
+  EXPECT_EQ(lags(), (std::vector<api::Lag>{{2, kStart + 10}, {3, kStart}}));
+  for (const api::FeedRecord& record : unread()) acknowledge(record);
+  EXPECT_EQ(lags().front(), api::Lag{});
+
+  group().note_restore(now(), kOther);
+  wait(10);
+  EXPECT_EQ(lags().front(), (api::Lag{unread().size(), kStart}));
+  const api::ReadLags too_many{std::vector<api::Consumer>(api::kMaxConsumers + 1)};
+  EXPECT_EQ(status(too_many, api::group_scope(0)), api::Status::kInvalid);
 }
 
 TEST_F(OrdersFeed, AConsumerThatARestoreLostHearsOfItOnceItIsAddedAgain) {

@@ -85,6 +85,61 @@ TEST_F(Tour, HoldsAHundredDatesAndSixMillionPlaces) {
   EXPECT_EQ(status(api::HoldBest{1, 1}, night(5)), api::Status::kOk);
 }
 
+TEST_F(Tour, ItsAvailabilityHasTheTotalsOfItsLiveDates) {
+  for (const api::DateNumber date : {3, 1, 2}) create(one_row(8), night(date));
+  get<api::Purchased>(api::Purchase{get<api::Held>(same_two(1, 1, 2), kTour).hold}, kTour);
+  get<api::Held>(api::HoldBest{2, 1}, night(3));
+  ASSERT_EQ(status(api::Pause{}, night(3)), api::Status::kOk);
+  ASSERT_EQ(status(api::Archive{.force = true}, night(2)), api::Status::kOk);
+  for (int restarts = 0; restarts < 2; ++restarts, restart()) {
+    const auto all = get<api::Availability>(api::ReadAvailability{}, kTour);
+    EXPECT_EQ(all.total, (api::Counts{13, 1, 2}));
+    EXPECT_EQ(all.dates,
+              (std::vector<api::DateStock>{{night(1), api::SaleState::kOpen, {6, 0, 2}},
+                                           {night(3), api::SaleState::kPaused, {7, 1}}}));
+  }
+}
+
+TEST_F(Tour, ADatesOrderHasItsPackagesReference) {
+  create(one_row(8), night(1));
+  get<api::Purchased>(api::Purchase{get<api::Held>(same_two(1, 1, 1), kTour).hold, "cart"}, kTour);
+  const api::HoldId more = get<api::Held>(api::HoldBest{1, 1}, night(1)).hold;
+  get<api::OrderChanged>(
+      api::ChangeOrder{.order = 1, .hold = more, .pass = {{{0, 1}}}, .to = 2, .reference = "more"},
+      night(1));
+  restart();
+  std::vector<std::string> references;
+  for (const api::Order& order : get<api::OrderPage>(api::ExportOrders{}, night(1)).orders)
+    references.push_back(order.lineage.package_reference);
+  EXPECT_EQ(references, (std::vector<std::string>{"cart", "cart", ""}));
+}
+
+TEST_F(Tour, AnArrivingDatesOrderCanBeDescribedBeforeItsSeriesIsLoaded) {
+  create(one_row(8), night(1));
+  get<api::Purchased>(api::Purchase{get<api::Held>(same_two(1, 1, 1), kTour).hold, "cart"}, kTour);
+  tour_in(target).settle({.stay = tenants::Stay::kArriving});
+  for (const CopyStage stage : {CopyStage::kBulk, CopyStage::kImage}) ship(stage);
+  api::EventId date = night(1);
+  tour_in(target).receive(tenants::Whole{}, date);
+  EXPECT_EQ(target.get<api::Order>(api::ReadOrder{1}, night(1)).lineage.package, 1);
+}
+
+TEST_F(Tour, StandingCountsAreRunningTotalsInRefundsAndChanges) {
+  create(one_row(1, 0, 10));
+  buy(get<api::Held>(api::HoldStanding{1, {0, 6}}));
+  const auto floor = [](uint16_t total) { return api::Places{.standing = {0, total}}; };
+  get<api::Refunded>(api::Refund{1, floor(1)});
+  const api::ChangeOrder first{.order = 1, .give_up = floor(2), .pass = floor(1), .to = 2};
+  EXPECT_EQ(get<api::OrderChanged>(first).repaid, 100);
+  EXPECT_EQ(status(first), api::Status::kNotInOrder);
+  EXPECT_EQ(status(api::ChangeOrder{.order = 1, .pass = floor(5), .to = 3}),
+            api::Status::kNotInOrder);
+  const auto second =
+      get<api::OrderChanged>(api::ChangeOrder{.order = 1, .pass = floor(3), .to = 3});
+  EXPECT_EQ(get<api::Order>(api::ReadOrder{second.passed}).places, floor(2));
+  EXPECT_EQ(get<api::Refunded>(api::Refund{1, floor(3)}).places, 1);
+}
+
 TEST_F(Tour, ADateMustStateTheDecimalsOfItsSeries) {
   api::Manifest in_yen = one_row(8);
   in_yen.decimals = 0;
@@ -355,7 +410,7 @@ TEST_F(Tour, EveryNewCommandWaitsForTheSwitch) {
            api::ReadManifest{.even_archived = true},
            api::Archive{.consumers = std::vector<api::Consumer>{}}, api::CancelEvent{},
            api::AddConsumer{}, api::DropConsumer{}, api::ListConsumers{}, api::ReadFeed{},
-           api::Acknowledge{}}) {
+           api::Acknowledge{}, api::ReadLags{}}) {
     EXPECT_TRUE(api::previous::lacks(encode(command), kPreviousFormat)) << name_of(command);
   }
   format = kPreviousFormat;

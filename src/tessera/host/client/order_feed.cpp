@@ -57,7 +57,42 @@ void sweep(const Submit& submit, const FeedRead& read, Reply listed, const Callb
   submit_all(submit, std::move(requests), std::move(join));
 }
 
+void add_lags(const Submit& submit, Reply listed, const Callback& done) {
+  listed.encoded = {};
+  api::ConsumerList list = listed.as<api::ConsumerList>();
+  if (list.consumers.empty()) return done(std::move(listed));
+  std::vector<Request> requests;
+  requests.reserve(list.groups.size());
+  for (const GroupId group : list.groups) {
+    requests.push_back({.event = api::group_scope(group),
+                        .command = api::ReadLags{list.consumers},
+                        .timeout = FeedRead{}.patience});
+  }
+  list.lags.resize(list.consumers.size());
+  auto join = [listed, list, done](std::vector<Reply>& replies) mutable {
+    for (size_t at = 0; at < replies.size(); ++at) {
+      const auto* part = replies[at].get<api::ConsumerList>();
+      if (part == nullptr || part->lags.size() != list.lags.size()) {
+        list.unread_groups.push_back(list.groups[at]);
+        continue;
+      }
+      for (size_t one = 0; one < list.lags.size(); ++one) list.lags[one].add(part->lags[one]);
+    }
+    listed.result = std::move(list);
+    done(std::move(listed));
+  };
+  submit_all(submit, std::move(requests), std::move(join));
+}
+
 }  // namespace
+
+void list_consumers(const Submit& submit, Duration timeout, Callback done) {
+  submit({.command = api::ListConsumers{}, .timeout = timeout},
+         [submit, done = std::move(done)](Reply&& reply) {
+           if (reply.get<api::ConsumerList>() == nullptr) return done(std::move(reply));
+           add_lags(submit, std::move(reply), done);
+         });
+}
 
 void read_feed(const Submit& submit, FeedRead read, Callback done) {
   Request request{.command = api::ListConsumers{}, .timeout = read.timeout};

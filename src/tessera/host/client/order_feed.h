@@ -21,6 +21,8 @@ struct FeedRead {
 
 // Gives one api::FeedPage, of all the groups that answer. It names the others.
 void read_feed(const Submit& submit, FeedRead read, Callback done);
+// Gives api::ConsumerList, with each consumer's lag in all the groups that answer.
+void list_consumers(const Submit& submit, Duration timeout, Callback done);
 // Gives Status::kOk. It is safe to repeat, also after later pages.
 void acknowledge(const Submit& submit, const api::FeedReceipt& receipt, Duration timeout,
                  Callback done);

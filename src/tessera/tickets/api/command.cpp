@@ -58,7 +58,8 @@ std::string_view name_of(const Command& command) {
                                                                   "drop_consumer",
                                                                   "list_consumers",
                                                                   "read_feed",
-                                                                  "acknowledge"});
+                                                                  "acknowledge",
+                                                                  "read_lags"});
   static_assert(kNames.size() == std::variant_size_v<Command>);
   return kNames[command.index()];
 }

@@ -104,7 +104,8 @@ struct Refund {
 };
 
 // Does any of three things at once. The request's payload and the reference go to the order that
-// the hold becomes, or without a hold to that of the passed tickets. Gives OrderChanged.
+// the hold becomes, or without a hold to that of the passed tickets. As in Refund, a standing count
+// is the total that the order will have refunded, or passed on. Gives OrderChanged.
 struct ChangeOrder {
   static constexpr size_t kFirstFields = 8;
   OrderId order = 0;
@@ -342,24 +343,28 @@ struct ListEvents {
 };
 
 // The order is the encoding, so new ones go last.
-using Command = std::variant<
-    HoldSeats, HoldBest, HoldStanding, Extend, Release, Purchase, Refund, ReadAvailability,
-    ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder, ReadBuyer, ReadChanges, CreateEvent,
-    Block, Unblock, Pause, Resume, Archive, ExportOrders, ReadBlocks, ReserveEvent, RetireEvent,
-    FindEvent, ListEvents, Amend, AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry,
-    MoveEvent, PinEvent, ReadPlacement, Locate, ReadGroup, SetGroupState, KeepForBackup,
-    AvoidGroups, MoveStep, RenewForBackup, ClaimGroup, NoteGroups, WriteOffGroup, HoldPackage,
-    ChangeOrder, CancelEvent, AddConsumer, DropConsumer, ListConsumers, ReadFeed, Acknowledge>;
+using Command =
+    std::variant<HoldSeats, HoldBest, HoldStanding, Extend, Release, Purchase, Refund,
+                 ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder,
+                 ReadBuyer, ReadChanges, CreateEvent, Block, Unblock, Pause, Resume, Archive,
+                 ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, FindEvent, ListEvents, Amend,
+                 AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry, MoveEvent, PinEvent,
+                 ReadPlacement, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups,
+                 MoveStep, RenewForBackup, ClaimGroup, NoteGroups, WriteOffGroup, HoldPackage,
+                 ChangeOrder, CancelEvent, AddConsumer, DropConsumer, ListConsumers, ReadFeed,
+                 Acknowledge, ReadLags>;
 
 template <class T, class... Set>
 concept OneOf = (std::same_as<T, Set> || ...);
 
 template <class T>
-concept ReadCommand = OneOf<T, ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder,
-                            FindOrder, ReadBuyer, ReadChanges, ExportOrders, ReadBlocks, FindEvent,
-                            ListEvents, ReadPlacement, Locate, ReadGroup, ListConsumers, ReadFeed>;
+concept ReadCommand =
+    OneOf<T, ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder, ReadBuyer,
+          ReadChanges, ExportOrders, ReadBlocks, FindEvent, ListEvents, ReadPlacement, Locate,
+          ReadGroup, ListConsumers, ReadFeed, ReadLags>;
 template <class T>
-concept FeedCommand = OneOf<T, AddConsumer, DropConsumer, ListConsumers, ReadFeed, Acknowledge>;
+concept FeedCommand =
+    OneOf<T, AddConsumer, DropConsumer, ListConsumers, ReadFeed, Acknowledge, ReadLags>;
 template <class T>
 concept GroupCommand = OneOf<T, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups,
                              MoveStep, RenewForBackup, ClaimGroup, NoteGroups, WriteOffGroup>;

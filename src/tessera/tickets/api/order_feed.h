@@ -34,6 +34,11 @@ struct ReadFeed {
   uint32_t limit = kMaxOrdersPerPage;
 };
 
+// To a group_scope. Gives ConsumerList, with their lags in that group.
+struct ReadLags {
+  std::vector<Consumer> consumers;
+};
+
 // To a record's event: the consumer has it and all before it. Gives Status::kOk.
 struct Acknowledge {
   Consumer consumer;

@@ -98,6 +98,13 @@ struct ChannelStock {
   bool operator==(const ChannelStock&) const = default;
 };
 
+struct DateStock {
+  EventId event = 0;
+  SaleState sale = SaleState::kOpen;
+  Counts total;
+  bool operator==(const DateStock&) const = default;
+};
+
 // The lists follow the manifest's. Standing places count in `total`, `tiers` and `pools`. All but
 // `channels` is the general sale's view, in which a channel's free places are blocked.
 struct Availability {
@@ -109,6 +116,7 @@ struct Availability {
   std::vector<Counts> pools;
   Revision revision = 0;
   std::vector<ChannelStock> channels;  // By name.
+  std::vector<DateStock> dates;        // A series' live ones, by ID. Its `total` is their sum.
   bool operator==(const Availability&) const = default;
 };
 
@@ -155,6 +163,7 @@ struct Lineage {
   bool received = false;    // Its tickets were passed on from there, so it is no new sale.
   Places passed;            // Those of its places that it has passed on.
   Money passed_total = 0;
+  std::string package_reference;  // That of `package`, which lies in the series.
   bool operator==(const Lineage&) const = default;
 };
 
@@ -304,8 +313,11 @@ struct EventPage {
 
 enum class RecordKind : uint8_t {
   kPurchased,
-  kRefunded,
-  kChanged,  // ChangeOrder has taken places from the order, or has made it.
+  kRefunded,     // Also by a change without a hold, and by cancelling.
+  kExchanged,    // It has given up places for a hold. Of a package: a hold has joined it.
+  kTaken,        // The new order that an exchange's hold has become.
+  kTransferred,  // It has passed tickets on.
+  kReceived,     // The new order of those tickets.
   // The event's records between `previous` and this one are void. If the event is kCatalogue, whole
   // events may be gone.
   kRestored,
@@ -332,9 +344,23 @@ struct FeedPage {
   bool operator==(const FeedPage&) const = default;
 };
 
+// The records that a consumer has yet to acknowledge.
+struct Lag {
+  uint64_t records = 0;
+  UnixMs oldest = 0;  // 0 if none has a time.
+
+  void add(const Lag& more) {
+    records += more.records;
+    if (oldest == 0 || (more.oldest != 0 && more.oldest < oldest)) oldest = more.oldest;
+  }
+  bool operator==(const Lag&) const = default;
+};
+
 struct ConsumerList {
   std::vector<Consumer> consumers;
-  std::vector<GroupId> groups;  // Those that may have events.
+  std::vector<GroupId> groups;         // Those that may have events.
+  std::vector<Lag> lags;               // One for each consumer, but none from ListConsumers.
+  std::vector<GroupId> unread_groups;  // They did not answer, so the lags leave them out.
   bool operator==(const ConsumerList&) const = default;
 };
 

@@ -77,10 +77,12 @@ class alignas(kCacheLineBytes) Event {
   // As in EventState.
   void join(Series& series) {
     state_.join(series);
+    series.events[api::date_of(id_)] = this;
     series.near[api::date_of(id_) % series.near.size()] = this;
   }
   void leave(Series& series) {
     state_.leave_series();
+    series.events.erase(api::date_of(id_));
     std::ranges::replace(series.near, this, nullptr);
   }
 

@@ -24,6 +24,14 @@ bool make_canonical(api::ChangeOrder& command) {
          command.reference.size() <= api::kMaxReferenceBytes;
 }
 
+// Turns a standing total into what it adds to `so_far`. False if it adds nothing.
+bool count_only_new(api::Standing& total, api::Standing so_far) {
+  if (total.count == 0) return true;
+  if (total.count <= so_far.count) return false;
+  total.count -= so_far.count;
+  return true;
+}
+
 int64_t signed_count_of(const api::Places& places) {
   return static_cast<int64_t>(count_of(places));
 }
@@ -74,6 +82,10 @@ api::Result TiedWrite::run(api::ChangeOrder& command) {
   const OrderNumber number = event_.order_of(command.order);
   if (number == 0) return Status::kUnknownOrder;
   const Order& order = state.orders()[number];
+  const api::Places& passed = state.lineage_of(number).passed;
+  if (!count_only_new(command.give_up.standing, without(order.gone, passed).standing) ||
+      !count_only_new(command.pass.standing, passed.standing))
+    return Status::kNotInOrder;
   const api::Places kept = without(order.places, order.gone);
   if (!includes(kept, command.give_up) || !includes(without(kept, command.give_up), command.pass))
     return Status::kNotInOrder;
@@ -114,14 +126,13 @@ api::OrderChanged TiedWrite::change(const api::ChangeOrder& command, OrderNumber
   const api::OrderRef from{event_.id(), command.order};
   api::OrderChanged changed{.repaid = state.price_of(command.give_up, first_hold)};
   record::Repacked repacked{
-      .refunded = {static_cast<uint32_t>(count_of(command.give_up)), changed.repaid},
-      .by_change = true};
+      .refunded = {static_cast<uint32_t>(count_of(command.give_up)), changed.repaid}};
   if (repacked.refunded.places > 0) {
     const ChannelId channel = state.channels().find(command.channel)->id;
     event_.commit_freeing(
         now_,
         record::RefundedTied{number, command.give_up, state.revision_of(first_hold), channel,
-                             /*by_change=*/true},
+                             /*by_exchange=*/there != nullptr},
         first_hold);
   }
   if (there != nullptr) {
@@ -140,8 +151,7 @@ api::OrderChanged TiedWrite::change(const api::ChangeOrder& command, OrderNumber
             ? record::Sold{first_hold, command.pass, state.orders().count() + 1}
             : write_to(event_).prepare_sale(first_hold, command.pass, command.reference);
     const api::Lineage lineage{.from = from, .received = true};
-    event_.commit(now_, record::Passed{number, *command.to, sold, lineage,
-                                       /*after_refund=*/repacked.refunded.places > 0});
+    event_.commit(now_, record::Passed{number, *command.to, sold, lineage});
     changed.passed = event_.id_of(sold.order);
   }
   if (repacked.refunded.places > 0 || repacked.added) repack(package, repacked);

@@ -10,20 +10,30 @@ namespace {
 // stood still longest, whose consumer would only get repeats.
 constexpr size_t kMaxBookmarks = 2 * api::kMaxConsumers;
 
+api::RecordKind first_kind_of(const api::Lineage& lineage) {
+  if (lineage.received) return api::RecordKind::kReceived;
+  return lineage.from != api::OrderRef{} ? api::RecordKind::kTaken : api::RecordKind::kPurchased;
+}
+
 }  // namespace
 
 OrderFeed::OrderFeed(const Event& event) : event_(event) {
   std::vector<Numbering::Leap> leaps;
-  for (const auto& [counts, base] : event.numbering().leaps()) {
-    const size_t earlier = leaps.size();
-    leaps.push_back({{counts[Numbering::kOrders] + event.edits_at_leap(earlier) + earlier}, base});
+  const std::vector<Numbering::Leap>& all = event.numbering().leaps();
+  const auto steps_at = [&](size_t leap) {
+    return all[leap].counts[Numbering::kOrders] + event.edits_at_leap(leap);
+  };
+  for (size_t leap = 0; leap < all.size(); ++leap) {
+    // One restore leaps several times. With no order or edit between them, the last one's record
+    // voids all that the others' would.
+    if (leap + 1 < all.size() && steps_at(leap + 1) == steps_at(leap)) continue;
+    leaps.push_back({{steps_at(leap) + leaps.size()}, all[leap].base});
   }
   ids_ = Numbering(std::move(leaps));
 }
 
-uint64_t OrderFeed::length_of(const Event& event) {
-  return event.state().orders().count() + event.state().edits().count() +
-         event.numbering().leaps().size();
+uint64_t OrderFeed::length() const {
+  return event_.state().orders().count() + event_.state().edits().count() + ids_.leaps().size();
 }
 
 uint64_t OrderFeed::read_by(const api::Consumer& consumer, const Event& event) {
@@ -50,8 +60,7 @@ api::FeedRecord OrderFeed::record(uint64_t count) const {
     record.time = edit.time;
   } else {
     record.order = order_after(edits, step - edits);
-    const bool by_change = record.order.lineage.from != api::OrderRef{};
-    record.kind = by_change ? api::RecordKind::kChanged : api::RecordKind::kPurchased;
+    record.kind = first_kind_of(record.order.lineage);
     record.time = record.order.time;
   }
   return record;
@@ -77,7 +86,7 @@ api::Status acknowledge(Event& event, const api::Acknowledge& command) {
   const OrderFeed feed(event);
   if (command.era != feed.era()) return api::Status::kOk;
   const uint64_t count = feed.count_of(command.through);
-  if (count > OrderFeed::length_of(event) || command.consumer.name.size() > api::kMaxLabelBytes)
+  if (count > feed.length() || command.consumer.name.size() > api::kMaxLabelBytes)
     return api::Status::kInvalid;
   if (count <= OrderFeed::read_by(command.consumer, event)) return api::Status::kOk;
   std::vector<Bookmark> bookmarks = event.bookmarks();
@@ -96,7 +105,7 @@ std::optional<api::FeedUnread> awaited_consumer(const Event& event, const api::A
   std::vector<api::Consumer> met;
   for (const Bookmark& bookmark : event.bookmarks()) met.push_back(bookmark.consumer);
   for (const api::Consumer& consumer : command.consumers.value_or(met)) {
-    if (OrderFeed::read_by(consumer, event) < OrderFeed::length_of(event))
+    if (OrderFeed::read_by(consumer, event) < OrderFeed(event).length())
       return api::FeedUnread{consumer.name};
   }
   return std::nullopt;

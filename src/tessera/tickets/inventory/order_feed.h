@@ -5,14 +5,14 @@
 
 namespace tessera::inventory {
 
-// An event's part of the feed of orders: its orders, their edits and its leaps, in the order in
+// An event's part of the feed of orders: its orders, their edits and its restores, in the order in
 // which they happened. It is a view, which lasts until the event changes.
 class OrderFeed {
  public:
   explicit OrderFeed(const Event& event);
 
   // How many records the event has, and how many of them the consumer has acknowledged.
-  static uint64_t length_of(const Event& event);
+  [[nodiscard]] uint64_t length() const;
   static uint64_t read_by(const api::Consumer& consumer, const Event& event);
 
   // Counts from 1.

@@ -132,6 +132,25 @@ Bytes fetch_payload(const state::View& view, api::EventId event, OrderNumber ord
   return get_stored(view, payload_key(event, order), "a lost payload");
 }
 
+// A tool may read a copy that is arriving, whose dates are ahead of their series.
+std::string reference_of(api::OrderId package, const EventState& date) {
+  if (date.series() == nullptr) return {};
+  const Event& series = *date.series()->events.at(0);
+  const OrderNumber number = series.order_of(package);
+  return number != 0 ? series.state().orders()[number].reference : std::string();
+}
+
+void add_dates(api::Availability& availability, const Series& series, UnixMs now) {
+  for (const auto& [number, date] : series.events) {
+    if (number == 0) continue;
+    const api::Counts& counts = date->state().stock().totals().total;
+    availability.dates.push_back({date->id(), date->state().sale_at(now), counts});
+    api::Counts& sum = availability.total;
+    sum = {sum.free + counts.free, sum.held + counts.held, sum.sold + counts.sold,
+           sum.blocked + counts.blocked};
+  }
+}
+
 // An order whose payload an export has yet to fetch.
 struct Unread {
   size_t place = 0;  // In its page.
@@ -174,6 +193,7 @@ void Read::run(const api::ReadAvailability& /*command*/) const {
     availability.channels.push_back(
         {name, state_.sale_at(reply_.stamp.time, channel.opens_at, channel.closes_at), free});
   }
+  if (api::is_series(event_.id())) add_dates(availability, *state_.series(), reply_.stamp.time);
   reply_.now(availability);
 }
 
@@ -223,7 +243,7 @@ api::Held Read::describe_package(Slot slot) const {
   const api::HoldInfo info = describe_hold(slot);
   api::Held held{info.hold, {}, info.total, info.deadline - reply_.stamp.time, info.revision};
   for (const Package::Part& part : state_.package_of(state_.holds()[slot].number)->parts) {
-    const Event& date = *dates_(api::date_id(event_.id(), part.date));
+    const Event& date = *state_.series()->events.at(part.date);
     const Holds& holds = date.state().holds();
     held.parts.push_back({date.id(), part.total, 0, holds[holds.find(part.hold)].places,
                           date.shown_revision(date.state().revision_of(part.hold))});
@@ -259,6 +279,7 @@ api::Order describe_order(const Event& event, OrderNumber id) {
                    .payload_erased = state.erased().contains(id),
                    .lineage = lineage};
   shown.lineage.passed_total = state.price_of(lineage.passed, order.hold);
+  if (lineage.package != 0) shown.lineage.package_reference = reference_of(lineage.package, state);
   if (const Package* package = state.package_of(order.hold)) {
     shown.total = package->total();
     shown.refunded_total = package->refunded.amount;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "tessera/replication/ports/service.h"
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/inventory/event.h"
@@ -44,11 +42,8 @@ api::PastPrices past_prices_of(const Event& event);
 // One read of one event. Each run() replies exactly once.
 class Read {
  public:
-  // Finds a live date of the same series.
-  using Dates = absl::FunctionRef<const Event*(api::EventId)>;
-
-  Read(const Event& event, Dates dates, const HoldCipher& cipher, const Reply& reply)
-      : event_(event), state_(event.state()), dates_(dates), cipher_(cipher), reply_(reply) {}
+  Read(const Event& event, const HoldCipher& cipher, const Reply& reply)
+      : event_(event), state_(event.state()), cipher_(cipher), reply_(reply) {}
 
   void run(const api::ReadAvailability& command) const;
   void run(const api::ReadSeatMap& command) const;
@@ -68,7 +63,6 @@ class Read {
 
   const Event& event_;
   const EventState& state_;
-  Dates dates_;
   const HoldCipher& cipher_;
   const Reply& reply_;
 };

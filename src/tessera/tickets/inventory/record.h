@@ -150,7 +150,6 @@ struct Repacked {
   api::Refunded refunded;
   std::optional<Package::Part> added;  // By an exchange.
   uint32_t added_places = 0;
-  bool by_change = false;
 };
 
 // As Refunded, from format 6 on.
@@ -160,7 +159,7 @@ struct RefundedTied {
   api::Places places;
   api::Revision revision = 0;
   ChannelId channel = kGeneralSale;  // The seats join it, unless it is the general sale.
-  bool by_change = false;
+  bool by_exchange = false;
 };
 
 // Tickets leave one order for a new one, and stay sold.
@@ -170,7 +169,6 @@ struct Passed {
   api::BuyerId buyer = 0;
   Sold sold;
   api::Lineage lineage;
-  bool after_refund = false;  // By the same change, which is one edit of the old order.
 };
 
 // Ends the sale, and refunds every order. The releases follow, as records of their own.

@@ -107,7 +107,7 @@ void EventState::apply(UnixMs time, const record::SoldTied& tied) {
 
 void EventState::apply(UnixMs time, const record::Repacked& repacked) {
   note_edit(time, repacked.order,
-            repacked.by_change ? api::RecordKind::kChanged : api::RecordKind::kRefunded);
+            repacked.added ? api::RecordKind::kExchanged : api::RecordKind::kRefunded);
   Package& package = ties().packages.at(orders_[repacked.order].hold);
   package.refunded.places += repacked.refunded.places;
   package.refunded.amount += repacked.refunded.amount;
@@ -122,7 +122,7 @@ std::vector<api::Channel> EventState::listed_channels() const {
 
 void EventState::apply(UnixMs time, const record::RefundedTied& tied) {
   note_edit(time, tied.order,
-            tied.by_change ? api::RecordKind::kChanged : api::RecordKind::kRefunded);
+            tied.by_exchange ? api::RecordKind::kExchanged : api::RecordKind::kRefunded);
   if (tied.channel != kGeneralSale) {
     if (!ties().listed_channels) ties_->listed_channels = listed_channels();
     for (const api::SeatRun run : tied.places.seats) stock_.set_channel(run, tied.channel);
@@ -131,7 +131,7 @@ void EventState::apply(UnixMs time, const record::RefundedTied& tied) {
 }
 
 void EventState::apply(UnixMs time, const record::Passed& passed) {
-  if (!passed.after_refund) note_edit(time, passed.from, api::RecordKind::kChanged);
+  note_edit(time, passed.from, api::RecordKind::kTransferred);
   const api::Places& places = passed.sold.places;
   Order& old = orders_[passed.from];
   old.gone = joined(std::move(old.gone), places);

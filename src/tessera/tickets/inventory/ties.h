@@ -1,6 +1,7 @@
 // What links an event's holds and orders to others. Most events have none of it.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
@@ -32,7 +33,8 @@ class Series {
     return near[date % near.size()];
   }
 
-  const EventState* own = nullptr;  // The series' own event, if it is here.
+  const EventState* own = nullptr;                        // The series' own event, if it is here.
+  absl::btree_map<api::DateNumber, const Event*> events;  // That one at 0, and the live dates.
   uint64_t tied_sales = 0;  // Rises when a write may have made an order outside its own event.
   // For Lookahead: live dates, by their numbers' remainders.
   std::array<const Event*, 256> near{};

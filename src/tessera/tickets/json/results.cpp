@@ -22,7 +22,8 @@ constexpr std::array kSaleStates{"open", "not_open", "closed", "paused", "cancel
 constexpr std::array kChangeKinds{"held",     "extended", "released",  "expired", "sold",
                                   "refunded", "blocked",  "unblocked", "paused",  "resumed",
                                   "rewound",  "amended",  "erased",    "returned"};
-constexpr std::array kRecordKinds{"purchased", "refunded", "changed", "restored"};
+constexpr std::array kRecordKinds{"purchased",   "refunded", "exchanged", "taken",
+                                  "transferred", "received", "restored"};
 constexpr std::string_view kSeatLetters = "fhsb";
 // The letters of the four seats in each value of a map's byte.
 constexpr auto kLettersOfByte = [] {

@@ -5,6 +5,8 @@
 namespace tessera::tenants {
 namespace {
 
+using inventory::OrderFeed;
+
 // Each takes a write to acknowledge.
 constexpr size_t kEventsPerFeedPage = 64;
 // Each takes about a hundred bytes as JSON.
@@ -13,6 +15,18 @@ constexpr size_t kPlacesPerFeedPage = 16'384;
 bool is_consumers_name(std::string_view name) {
   return !name.empty() && name.size() <= api::kMaxLabelBytes &&
          name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-_") == std::string_view::npos;
+}
+
+// Those that sell here, and have records that the consumer has not acknowledged.
+std::vector<api::EventId> unread_events(const api::Consumer& consumer, const Tenants& tenants) {
+  std::vector<api::EventId> unread = tenants.events();
+  std::erase_if(unread, [&](api::EventId id) {
+    const inventory::Event& event = *tenants.seats_of(id);
+    if (OrderFeed::read_by(consumer, event) >= OrderFeed(event).length()) return true;
+    const Residence* known = tenants.record_of(id);
+    return known != nullptr && known->stay != Stay::kHere;
+  });
+  return unread;
 }
 
 }  // namespace
@@ -71,15 +85,7 @@ api::Status Consumers::save() {
 }
 
 void fill_page(api::FeedPage& page, const Tenants& tenants, size_t limit, uint64_t turn) {
-  using inventory::OrderFeed;
-  std::vector<api::EventId> unread = tenants.events();
-  std::erase_if(unread, [&](api::EventId id) {
-    const inventory::Event& event = *tenants.seats_of(id);
-    if (OrderFeed::read_by(page.receipt.consumer, event) >= OrderFeed::length_of(event))
-      return true;
-    const Residence* known = tenants.record_of(id);
-    return known != nullptr && known->stay != Stay::kHere;
-  });
+  std::vector<api::EventId> unread = unread_events(page.receipt.consumer, tenants);
   if (unread.empty()) return;
   std::ranges::sort(unread);
   std::rotate(unread.begin(), unread.begin() + static_cast<ptrdiff_t>(turn % unread.size()),
@@ -92,12 +98,26 @@ void fill_page(api::FeedPage& page, const Tenants& tenants, size_t limit, uint64
     const inventory::Event& event = *tenants.seats_of(id);
     const OrderFeed feed(event);
     for (uint64_t at = OrderFeed::read_by(page.receipt.consumer, event);
-         at < OrderFeed::length_of(event) && !is_full();) {
+         at < feed.length() && !is_full();) {
       const api::Order& order = page.records.emplace_back(feed.record(++at)).order;
       places += api::count_of(order.places.seats) + order.lineage.parts.size();
     }
     page.receipt.last.push_back({id, page.records.back().id, feed.era()});
   }
+}
+
+api::Lag lag_of(const api::Consumer& consumer, const Tenants& tenants) {
+  api::Lag lag;
+  for (const api::EventId id : unread_events(consumer, tenants)) {
+    const inventory::Event& event = *tenants.seats_of(id);
+    const OrderFeed feed(event);
+    const uint64_t read = OrderFeed::read_by(consumer, event);
+    // A restore has no time, and no two follow each other.
+    UnixMs oldest = feed.record(read + 1).time;
+    if (oldest == 0 && read + 1 < feed.length()) oldest = feed.record(read + 2).time;
+    lag.add({feed.length() - read, oldest});
+  }
+  return lag;
 }
 
 }  // namespace tessera::tenants

@@ -43,5 +43,7 @@ class Consumers {
 // Adds unread records of the events that sell here. If not all fit, `turn` decides which go first,
 // so that a busy event starves no other.
 void fill_page(api::FeedPage& page, const Tenants& tenants, size_t limit, uint64_t turn);
+// Of the same events.
+api::Lag lag_of(const api::Consumer& consumer, const Tenants& tenants);
 
 }  // namespace tessera::tenants

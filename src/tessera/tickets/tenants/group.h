@@ -115,6 +115,7 @@ class Group {
                      UnixMs now) const;
 
   [[nodiscard]] api::Result read_feed(const api::ReadFeed& command, Stamp stamp) const;
+  [[nodiscard]] api::Result read_lags(const api::ReadLags& command) const;
 
   // Nobody may pay at a spare, so its holds do not age.
   [[nodiscard]] bool stands_still() const { return own_.spare && format_ >= kStillSpareFormat; }

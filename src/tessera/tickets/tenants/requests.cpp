@@ -82,7 +82,7 @@ template <class T>
 Status Group::admit(const Request& request) const {
   if (request.kind != api::kKindOf<T>) return Status::kInvalid;
   if (api::OperatorCommand<T> && !request.from_operator) return Status::kForbidden;
-  if (std::same_as<T, api::ReadFeed>)
+  if (api::OneOf<T, api::ReadFeed, api::ReadLags>)
     return request.scope == api::group_scope(id_) ? Status::kOk : Status::kInvalid;
   if (std::same_as<T, api::Acknowledge>) return Status::kOk;  // The catalogue has a record too.
   if (api::CatalogueCommand<T> != (request.scope == api::kCatalogue)) return Status::kInvalid;
@@ -185,6 +185,16 @@ Result Group::read_feed(const api::ReadFeed& command, Stamp stamp) const {
   return page;
 }
 
+Result Group::read_lags(const api::ReadLags& command) const {
+  if (command.consumers.size() > api::kMaxConsumers) return Status::kInvalid;
+  api::ConsumerList list{command.consumers};
+  for (const api::Consumer& consumer : command.consumers) {
+    api::Lag& lag = list.lags.emplace_back(lag_of(consumer, tenants_));
+    if (consumers_.lacks(consumer, own_.leapt_at)) ++lag.records;
+  }
+  return list;
+}
+
 void Group::read(const Show* show, const Request& request, Stamp stamp, AnswerSink& sink) {
   const inventory::Reply reply{stamp, sink, tenants_.answer_buffer()};
   if (show != nullptr && show->archived()) return read_archived(store_, request, reply);
@@ -199,6 +209,8 @@ void Group::read(const Show* show, const Request& request, Stamp stamp, AnswerSi
       reply.now(consumers_.list(catalogue_.roster()));
     } else if constexpr (std::same_as<T, api::ReadFeed>) {
       reply.now(read_feed(parsed, stamp));
+    } else if constexpr (std::same_as<T, api::ReadLags>) {
+      reply.now(read_lags(parsed));
     } else if constexpr (api::CatalogueCommand<T>) {
       reply.now(catalogue_.run(parsed));
     } else if (show == nullptr || show->seats() == nullptr) {
@@ -208,8 +220,7 @@ void Group::read(const Show* show, const Request& request, Stamp stamp, AnswerSi
         if (parsed.limit > 0 && has_lost(*show->seats(), parsed.after))
           return reply.now(Status::kCursorTooOld);
       }
-      const auto dates = [this](api::EventId date) { return tenants_.seats_of(date); };
-      inventory::Read(*show->seats(), dates, tenants_.cipher(), reply).run(parsed);
+      inventory::Read(*show->seats(), tenants_.cipher(), reply).run(parsed);
     }
   };
   std::visit(answer, command);

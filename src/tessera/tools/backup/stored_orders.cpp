@@ -21,8 +21,7 @@ class EventReader final : private AnswerSink {
   template <class Result, class Command>
   Result read(const Command& command) {
     Bytes buffer;
-    const auto dates = [&](api::EventId date) { return tenants_.seats_of(date); };
-    inventory::Read(event_, dates, tenants_.cipher(), {{}, *this, buffer}).run(command);
+    inventory::Read(event_, tenants_.cipher(), {{}, *this, buffer}).run(command);
     const std::optional<api::Result> result = decode<api::Result>(result_);
     // A page that begins with a damaged payload is refused. This throws what that read has found.
     if (!result) backend_.verify();

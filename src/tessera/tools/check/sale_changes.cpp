@@ -59,8 +59,8 @@ Status Sale::may_take(const api::ChangeOrder& command, const api::Order& order) 
 }
 
 Result Sale::run(const api::ChangeOrder& asked) {
-  const std::optional<api::Places> give_up = tidy(asked.give_up);
-  const std::optional<api::Places> pass = tidy(asked.pass);
+  std::optional<api::Places> give_up = tidy(asked.give_up);
+  std::optional<api::Places> pass = tidy(asked.pass);
   if (series() == this || !give_up || !pass || asked.reference.size() > api::kMaxReferenceBytes ||
       (count_of(*pass) == 0) != !asked.to || (!asked.hold && asked.hold_event != 0)) {
     return Status::kInvalid;
@@ -69,17 +69,24 @@ Result Sale::run(const api::ChangeOrder& asked) {
     return Status::kInvalid;
   if (!has_order(asked.order)) return Status::kUnknownOrder;
   const api::Order& order = order_at(asked.order).info;
+  // Standing counts are running totals.
+  for (const auto& [total, before] :
+       {std::pair(&give_up->standing.count, order.refunded.standing.count),
+        std::pair(&pass->standing.count, order.lineage.passed.standing.count)}) {
+    if (*total > 0 && *total <= before) return Status::kNotInOrder;
+    if (*total > 0) *total -= before;
+  }
   if (!includes(kept_of(order), *give_up) || !includes(without(kept_of(order), *give_up), *pass))
     return Status::kNotInOrder;
   if (channel_named(asked.channel) == nullptr) return Status::kUnknownChannel;
-  Status status = asked.hold ? may_take(asked, order) : Status::kOk;
+  api::ChangeOrder command = asked;
+  std::tie(command.give_up, command.pass) = std::pair(*give_up, *pass);
+  Status status = asked.hold ? may_take(command, order) : Status::kOk;
   if (status == Status::kOk && asked.to && *asked.to != order.buyer)
     status = may_have(*asked.to, static_cast<int64_t>(count_of(*pass)));
   if (status != Status::kOk) return status;
   if (event_named(asked.hold_event)->references_.contains(asked.reference))
     return Status::kReferenceTaken;
-  api::ChangeOrder command = asked;
-  std::tie(command.give_up, command.pass) = std::pair(*give_up, *pass);
   return change(command);
 }
 
@@ -97,6 +104,7 @@ api::OrderChanged Sale::change(const api::ChangeOrder& command) {
     changed.taken = {there.id_, taken.id};
     if (package != 0) {
       Order& whole = series()->order_at(package);
+      taken.lineage.package_reference = whole.info.reference;
       whole.info.total += taken.total;
       whole.info.lineage.parts.push_back({there.id_, taken.total, taken.id});
       series()->packages_.at(whole.hold).places += count_of(taken.places);

@@ -21,6 +21,17 @@ Result Sale::run(const api::ReadAvailability& /*command*/) {
     for (const Venue::Pool& pool : venue_.pools()) free += pool.seen_by(channel.number).free;
     availability.channels.push_back({name, sale_state(channel), free});
   }
+  if (series() != this) return availability;
+  for (const auto& [id, date] : kin_) {
+    if (id == id_) continue;
+    const api::Counts counts = date->venue_.totals().total;
+    availability.dates.push_back({id, date->sale_state({}), counts});
+    availability.total.free += counts.free;
+    availability.total.held += counts.held;
+    availability.total.sold += counts.sold;
+    availability.total.blocked += counts.blocked;
+  }
+  std::ranges::sort(availability.dates, {}, &api::DateStock::event);
   return availability;
 }
 

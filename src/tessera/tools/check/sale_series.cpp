@@ -138,6 +138,7 @@ void Sale::sell_parts(uint32_t hold, api::Order& order) {
   for_each_part(hold, [&](Sale& date, uint32_t number) {
     api::Order& part = date.sell(number, "", {});
     part.lineage.package = order.id;
+    part.lineage.package_reference = order.reference;
     order.lineage.parts.push_back({date.id_, part.total, part.id});
   });
 }
