@@ -7,6 +7,7 @@ import socketserver
 import subprocess
 import sys
 import threading
+from itertools import takewhile
 from pathlib import Path
 
 import scenario
@@ -50,18 +51,19 @@ def test_a_purchase_whose_answer_is_cut_short_is_settled():
 
     class Proxy(socketserver.StreamRequestHandler):
         def handle(self):
-            lines = list(iter(self.rfile.readline, b"\r\n"))
+            lines = list(takewhile(bytes.strip, self.rfile))
             length = sum(int(line[15:]) for line in lines if line.startswith(b"Content-Length:"))
+            request = b"".join(lines) + b"Connection: close\r\n\r\n" + self.rfile.read(length)
             with socket.create_connection((web.host, web.port)) as gateway:
-                gateway.sendall(b"".join(lines) + b"Connection: close\r\n\r\n"
-                                + self.rfile.read(length))
+                gateway.sendall(request)
                 answer = gateway.makefile("rb").read()
-            self.wfile.write(spoiled.pop() if spoiled and b"/purchase" in lines[0] else answer)
+            self.wfile.write(spoiled.pop() if spoiled and b"/purchase" in request else answer)
 
     proxy = socketserver.ThreadingTCPServer(("127.0.0.1", 8081), Proxy)
     threading.Thread(target=proxy.serve_forever).start()
+    os.environ["PYTHONPATH"] = str(scenario.ROOT / "clients/python")
     for sold, command in [(2, [EXAMPLES / "sell.sh"]),
-                          (4, [sys.executable, EXAMPLES / "sell.py", "gala"])]:
+                          (4, [sys.executable, "-B", EXAMPLES / "sell.py", "gala"])]:
         spoiled += [b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 99\r\n\r\ncut", b""]
         done = run(cluster, *command, port=8081)
         promise(done.returncode == 0 and not spoiled, done.stderr)
