@@ -83,10 +83,10 @@ def required_by(text):
 
 def test_a_flag_beats_its_variable_in_every_command():
     cluster = Cluster.init(2)
-    more = {"order": ["ord_1"], "create": ["--grid", "1x1x1"], "dump-log": ["--orders"]}
+    more = {"order": ["ord_1"], "event create": ["--grid", "1x1x1"], "dump-log": ["--orders"]}
     Path("1").write_text("Section,Row,Seat,Price\nStalls,A,1,10\n")
     variables = os.environ | {"TESSERA_CONFIG": "by-variable", "TESSERA_KEYS": "by-variable"}
-    commands = [[*words, *required_by(text), *more.get(words[-1], [])]
+    commands = [[*words, *required_by(text), *more.get(" ".join(words), [])]
                 for words, text in commands_below() if "--config" in text]
     assert len(commands) > 40, commands
     wrong = []

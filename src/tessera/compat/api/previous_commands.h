@@ -20,8 +20,8 @@ Request as_read(const Request& request);
 // The detail for Status::kInvalid, if an earlier format lacks the command. The stored result
 // does not say whether the group had switched.
 constexpr const char* kNeedsSwitch =
-    "this request is new in a recent release, and an upgraded cluster refuses it until "
-    "`tessera upgrade finish` has run. If it was first sent before that, it needs a new "
-    "idempotency key";
+    "unless it breaks a rule in the manual, this request is new in a recent release, and an "
+    "upgraded cluster refuses it until `tessera upgrade finish` has run. If it was first sent "
+    "before that, it needs a new idempotency key";
 
 }  // namespace tessera::api::previous
