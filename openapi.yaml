@@ -1379,7 +1379,15 @@ components:
 
   schemas:
     Decimal: {type: string, pattern: "^[0-9]{1,20}$", description: A number below 2^64}
-    EventId: {type: string, pattern: "^evt_[0-9]+$"}
+    EventId:
+      type: string
+      pattern: "^evt_[0-9]+$"
+      description: Store it as text, since the number of a series or a date passes 2^63
+    DateName:
+      type: string
+      description: >-
+        The name that `event` had within the last second. Only reads of one series, hold or order have
+        it, and they may lack it while group 0 is down.
     HoldId:
       type: string
       pattern: "^hold_[0-9a-f]{16}$"
@@ -1433,6 +1441,7 @@ components:
       required: [position, time]
       properties:
         event: {$ref: "#/components/schemas/EventId"}
+        series: {$ref: "#/components/schemas/EventId", description: If the event is a date}
         position:
           $ref: "#/components/schemas/Decimal"
           description: The request's place in the log. It orders all the requests of an event.
@@ -1468,6 +1477,7 @@ components:
           enum: [not_done, unknown]
           description: After `unknown`, retry with the same key to find out
         event: {$ref: "#/components/schemas/EventId"}
+        series: {$ref: "#/components/schemas/EventId", description: If the event is a date}
         position: {$ref: "#/components/schemas/Decimal"}
         time: {$ref: "#/components/schemas/Time"}
         order: {$ref: "#/components/schemas/OrderId", description: For `order_refunded`}
@@ -1537,6 +1547,7 @@ components:
       required: [order, version]
       properties:
         event: {$ref: "#/components/schemas/EventId"}
+        name: {$ref: "#/components/schemas/DateName"}
         order: {$ref: "#/components/schemas/OrderId"}
         version: {$ref: "#/components/schemas/Version"}
     OrderChanged:
@@ -1566,6 +1577,7 @@ components:
         required: [event, total]
         properties:
           event: {$ref: "#/components/schemas/EventId"}
+          name: {$ref: "#/components/schemas/DateName"}
           order: {$ref: "#/components/schemas/OrderId"}
           seats: {type: array, items: {$ref: "#/components/schemas/Seat"}}
           standing: {$ref: "#/components/schemas/Standing"}
@@ -1734,6 +1746,7 @@ components:
         event:
           $ref: "#/components/schemas/EventId"
           description: Absent for a restore of the cluster, which may have lost whole events
+        series: {$ref: "#/components/schemas/EventId", description: If the event is a date}
         id: {$ref: "#/components/schemas/Decimal"}
         previous: {$ref: "#/components/schemas/Decimal", description: "In the same event, or 0"}
         kind:

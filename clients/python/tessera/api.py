@@ -5,6 +5,7 @@ from typing import Literal, NotRequired, TypedDict
 
 from ._request import ABSENT, Request, Route, operation
 
+# Store it as text, since the number of a series or a date passes 2^63
 EventId = str
 # A number below 2^64
 Decimal = str
@@ -49,6 +50,8 @@ Problem = TypedDict("Problem", {
     # After `unknown`, retry with the same key to find out
     "outcome": Literal["not_done", "unknown"],
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     "position": NotRequired[Decimal],
     "time": NotRequired[Time],
     # For `order_refunded`
@@ -106,6 +109,8 @@ HoldId = str
 Expiry = str
 Held = TypedDict("Held", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -124,8 +129,12 @@ Wish = TypedDict("Wish", {
     "standing": NotRequired[StandingCount],
     "channel": NotRequired[str],
 })
+# The name that `event` had within the last second. Only reads of one series, hold or order have it,
+# and they may lack it while group 0 is down.
+DateName = str
 PartsItem = TypedDict("PartsItem", {
     "event": EventId,
+    "name": NotRequired[DateName],
     "order": NotRequired[OrderId],
     "seats": NotRequired[list[Seat]],
     "standing": NotRequired[Standing],
@@ -135,6 +144,8 @@ PartsItem = TypedDict("PartsItem", {
 Parts = list[PartsItem]
 Package = TypedDict("Package", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -148,6 +159,8 @@ Package = TypedDict("Package", {
 })
 GetHoldAnswer = TypedDict("GetHoldAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -166,6 +179,8 @@ PurchasedRefunded = TypedDict("PurchasedRefunded", {
 })
 Purchased = TypedDict("Purchased", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -178,6 +193,8 @@ Purchased = TypedDict("Purchased", {
 })
 ExtendHoldAnswer = TypedDict("ExtendHoldAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -186,6 +203,8 @@ ExtendHoldAnswer = TypedDict("ExtendHoldAnswer", {
 })
 Answer = TypedDict("Answer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -193,6 +212,8 @@ Answer = TypedDict("Answer", {
 })
 RefundOrderAnswer = TypedDict("RefundOrderAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -209,11 +230,14 @@ Tickets = TypedDict("Tickets", {
 Version = int
 OrderRef = TypedDict("OrderRef", {
     "event": NotRequired[EventId],
+    "name": NotRequired[DateName],
     "order": OrderId,
     "version": Version,
 })
 OrderChanged = TypedDict("OrderChanged", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -234,6 +258,8 @@ Places = TypedDict("Places", {
 })
 OrderAnswer = TypedDict("OrderAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -274,6 +300,8 @@ Hold = TypedDict("Hold", {
 })
 GetBuyerAnswer = TypedDict("GetBuyerAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -316,6 +344,8 @@ NamedCountsItem = TypedDict("NamedCountsItem", {
 NamedCounts = list[NamedCountsItem]
 GetAvailabilityAnswer = TypedDict("GetAvailabilityAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -378,6 +408,8 @@ Manifest = TypedDict("Manifest", {
 })
 GetManifestAnswer = TypedDict("GetManifestAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -387,6 +419,8 @@ GetManifestAnswer = TypedDict("GetManifestAnswer", {
 })
 GetSeatMapAnswer = TypedDict("GetSeatMapAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -421,6 +455,8 @@ Change = TypedDict("Change", {
 })
 ListChangesAnswer = TypedDict("ListChangesAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -449,6 +485,8 @@ Event = TypedDict("Event", {
 })
 ListEventsAnswer = TypedDict("ListEventsAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -479,6 +517,8 @@ DryRunAnswer = TypedDict("DryRunAnswer", {
 })
 CreatedAnswer = TypedDict("CreatedAnswer", {
     "event": EventId,
+    # Of which it is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -489,8 +529,6 @@ CreatedAnswer = TypedDict("CreatedAnswer", {
     "expected_demand": int,
     "archived": bool,
     "is_series": NotRequired[bool],
-    # Of which it is a date
-    "series": NotRequired[EventId],
 })
 # With `none` an event has no such limit, and a channel has the event's
 TimeOrNone = Time | Literal["none"]
@@ -500,6 +538,8 @@ AmendEventPricesItem = TypedDict("AmendEventPricesItem", {
 })
 Amended = TypedDict("Amended", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -550,6 +590,8 @@ AreasItem = TypedDict("AreasItem", {
 Areas = list[AreasItem]
 CoveredAnswer = TypedDict("CoveredAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -572,6 +614,8 @@ ListBlocksAnswerBlocksItem = TypedDict("ListBlocksAnswerBlocksItem", {
 })
 ListBlocksAnswer = TypedDict("ListBlocksAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -583,6 +627,8 @@ ListBlocksAnswer = TypedDict("ListBlocksAnswer", {
 })
 CancelEventAnswer = TypedDict("CancelEventAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -622,6 +668,8 @@ Order = TypedDict("Order", {
 })
 ExportOrdersAnswer = TypedDict("ExportOrdersAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -635,6 +683,8 @@ ListConsumersAnswerConsumersItem = TypedDict("ListConsumersAnswerConsumersItem",
 })
 ListConsumersAnswer = TypedDict("ListConsumersAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire
@@ -645,6 +695,8 @@ ListConsumersAnswer = TypedDict("ListConsumersAnswer", {
 FeedRecord = TypedDict("FeedRecord", {
     # Absent for a restore of the cluster, which may have lost whole events
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     "id": Decimal,
     # In the same event, or 0
     "previous": Decimal,
@@ -658,6 +710,8 @@ FeedRecord = TypedDict("FeedRecord", {
 })
 ReadFeedAnswer = TypedDict("ReadFeedAnswer", {
     "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
     # The request's place in the log. It orders all the requests of an event.
     "position": Decimal,
     # The log's time, by which holds expire

@@ -1,6 +1,7 @@
 // Written by clients/generate from openapi.yaml. Change that file, and run it again.
 import type {ReadOptions, Route, WriteOptions} from './request';
 
+/** Store it as text, since the number of a series or a date passes 2^63 */
 export type EventId = string;
 /** A number below 2^64 */
 export type Decimal = string;
@@ -45,6 +46,8 @@ export interface Problem {
   /** After `unknown`, retry with the same key to find out */
   outcome: "not_done" | "unknown";
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   position?: Decimal;
   time?: Time;
   /** For `order_refunded` */
@@ -102,6 +105,8 @@ export type HoldId = string;
 export type Expiry = string;
 export interface Held {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -120,8 +125,12 @@ export interface Wish {
   standing?: StandingCount;
   channel?: string;
 }
+/** The name that `event` had within the last second. Only reads of one series, hold or order have
+ * it, and they may lack it while group 0 is down. */
+export type DateName = string;
 export interface PartsItem {
   event: EventId;
+  name?: DateName;
   order?: OrderId;
   seats?: Array<Seat>;
   standing?: Standing;
@@ -131,6 +140,8 @@ export interface PartsItem {
 export type Parts = Array<PartsItem>;
 export interface Package {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -144,6 +155,8 @@ export interface Package {
 }
 export interface GetHoldAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -162,6 +175,8 @@ export interface PurchasedRefunded {
 }
 export interface Purchased {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -174,6 +189,8 @@ export interface Purchased {
 }
 export interface ExtendHoldAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -182,6 +199,8 @@ export interface ExtendHoldAnswer {
 }
 export interface Answer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -189,6 +208,8 @@ export interface Answer {
 }
 export interface RefundOrderAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -205,11 +226,14 @@ export interface Tickets {
 export type Version = number;
 export interface OrderRef {
   event?: EventId;
+  name?: DateName;
   order: OrderId;
   version: Version;
 }
 export interface OrderChanged {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -230,6 +254,8 @@ export interface Places {
 }
 export interface OrderAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -270,6 +296,8 @@ export interface Hold {
 }
 export interface GetBuyerAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -312,6 +340,8 @@ export interface NamedCountsItem {
 export type NamedCounts = Array<NamedCountsItem>;
 export interface GetAvailabilityAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -374,6 +404,8 @@ export interface Manifest {
 }
 export interface GetManifestAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -383,6 +415,8 @@ export interface GetManifestAnswer {
 }
 export interface GetSeatMapAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -418,6 +452,8 @@ export interface Change {
 }
 export interface ListChangesAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -446,6 +482,8 @@ export interface Event {
 }
 export interface ListEventsAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -476,6 +514,8 @@ export interface DryRunAnswer {
 }
 export interface CreatedAnswer {
   event: EventId;
+  /** Of which it is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -486,8 +526,6 @@ export interface CreatedAnswer {
   expected_demand: number | bigint;
   archived: boolean;
   is_series?: boolean;
-  /** Of which it is a date */
-  series?: EventId;
 }
 /** With `none` an event has no such limit, and a channel has the event's */
 export type TimeOrNone = Time | "none";
@@ -497,6 +535,8 @@ export interface AmendEventPricesItem {
 }
 export interface Amended {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -547,6 +587,8 @@ export interface AreasItem {
 export type Areas = Array<AreasItem>;
 export interface CoveredAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -569,6 +611,8 @@ export interface ListBlocksAnswerBlocksItem {
 }
 export interface ListBlocksAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -580,6 +624,8 @@ export interface ListBlocksAnswer {
 }
 export interface CancelEventAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -619,6 +665,8 @@ export interface Order {
 }
 export interface ExportOrdersAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -632,6 +680,8 @@ export interface ListConsumersAnswerConsumersItem {
 }
 export interface ListConsumersAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */
@@ -642,6 +692,8 @@ export interface ListConsumersAnswer {
 export interface FeedRecord {
   /** Absent for a restore of the cluster, which may have lost whole events */
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   id: Decimal;
   /** In the same event, or 0 */
   previous: Decimal;
@@ -654,6 +706,8 @@ export interface FeedRecord {
 }
 export interface ReadFeedAnswer {
   event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
   /** The request's place in the log. It orders all the requests of an event. */
   position: Decimal;
   /** The log's time, by which holds expire */

@@ -2,12 +2,13 @@
 
 import csv
 import json
+import signal
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from harness import Answer, ClusterTest, seats, small_manifest, tessera
+from harness import Answer, Caller, ClusterTest, eventually, seats, small_manifest, tessera
 
 EVENTS = "/v1/events"
 
@@ -45,7 +46,8 @@ class Tour(ClusterTest):
         late = self.add_date(tour)
         with self.gateway() as (fresh, _):
             self.assertEqual(fresh.get(f"{EVENTS}/{tour}/holds/{held['hold']}")["parts"],
-                             held["parts"])
+                             [part | {"name": name}
+                              for part, name in zip(held["parts"], (oslo, rome))])
             self.assertEqual(fresh.post(f"{EVENTS}/{tour}/packages", body, "both").text, held.text)
             more = fresh.post(f"{EVENTS}/{late}/holds", {"buyer": "1", "best": {"count": 2}})
             self.assertEqual(more.problem, (409, "over_series_limit", "not_done"))
@@ -62,6 +64,30 @@ class Tour(ClusterTest):
         self.assertEqual((refund["places"], refund["amount"]), (4, 20000))
         order = self.sale.get(f"{EVENTS}/{tour}/references/cart-1")
         self.assertEqual((order["payload"], order["refunded"]["total"]), ("Ada", 20000))
+
+    def test_reads_name_the_dates_even_after_a_rename_and_need_no_catalogue(self) -> None:
+        tour = self.operator.post("/v1/series", {"name": "autumn", "group": 1})["event"]
+        oslo, rome = self.add_date(tour), self.add_date(tour)
+        package = {"buyer": "1", "parts": [{"event": oslo}, {"event": rome}],
+                   "same_seats": {"count": 1}}
+        hold = self.sale.post(f"{EVENTS}/{tour}/packages", package)["hold"]
+        purchase = f"{EVENTS}/{tour}/holds/{hold}/purchase", {"reference": "cart"}, "once"
+        bought = self.sale.post(*purchase)
+
+        def names(caller: Caller) -> list[str | None]:
+            order = caller.get(f"{EVENTS}/{tour}/orders/{bought['order']}")
+            return [part.get("name") for part in order["parts"]]
+
+        self.assertEqual(names(self.sale), [oslo, rome])
+        self.assertIn(rome, self.cli("order", tour, bought["order"]))
+        self.assertEqual(self.sale.get(f"{EVENTS}/{rome}/orders/ord_1")["series"], tour)
+        self.operator.post(f"{EVENTS}/{rome}/rename", {"name": "roma"})
+        eventually(lambda: names(self.sale) == [oslo, "roma"])
+        self.assertEqual(self.sale.post(*purchase).text, bought.text)
+        with self.gateway("--call-timeout-ms", 2000) as (fresh, _):
+            self.signal_replica(0, 0, signal.SIGSTOP)
+            self.addCleanup(self.signal_replica, 0, 0, signal.SIGCONT)
+            self.assertEqual(names(fresh), [None, None])
 
     def test_of_two_buyers_who_want_one_seat_on_every_date_one_wins(self) -> None:
         tour, *dates = self.tour(5)
@@ -197,7 +223,10 @@ class Tour(ClusterTest):
     def test_a_malformed_package_is_not_blamed_on_an_upgrade_alone(self) -> None:
         tour, oslo = self.tour(1)
         body = {"buyer": "1", "parts": [{"event": oslo}], "same_seats": {"count": 63}}
-        self.assertIn("breaks a rule", self.sale.post(f"{EVENTS}/{tour}/packages", body)["detail"])
+        packages = f"{EVENTS}/{tour}/packages"
+        self.assertNotIn(b"upgrade", self.sale.post(packages, body).text)
+        # Under a key, the answer may have been stored before the switch.
+        self.assertIn("breaks a rule", self.sale.post(packages, body, "key")["detail"])
 
     def test_the_command_line_exchanges_a_seat_and_fills_a_waiting_list(self) -> None:
         event = self.create(small_manifest(max_per_buyer=2)).rpartition("/")[2]

@@ -201,6 +201,14 @@ void SaleSession::report(const client::Reply& reply, json::Object extra) const {
 json::Object SaleSession::to_json(const client::Reply& reply) {
   json::Object object = json::make_object();
   const api::Result& result = reply.result.value();
+  if (const auto dates = json::dates_in(result); kind_ == Kind::kPlain && !dates.empty()) {
+    // Without group 0 the dates go by their IDs alone.
+    const client::Reply listed =
+        client().call({.command = json::listing_of(dates), .timeout = timeout_});
+    if (const auto* page = listed.get<api::EventPage>()) {
+      for (const api::EventEntry& entry : page->events) names[entry.event] = entry.name;
+    }
+  }
   json::write_result(object, result, reply.stamp,
                      json::has_labels(result) ? &index_for(reply) : nullptr, this);
   return object;

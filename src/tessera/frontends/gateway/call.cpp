@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "tessera/frontends/gateway/date_names.h"
 #include "tessera/frontends/gateway/routes.h"
 #include "tessera/frontends/gateway/waiting.h"
 #include "tessera/tickets/json/commands.h"
@@ -52,7 +53,7 @@ client::Request build_request(const Call& call) {
 // The read has given the stamp, and the news that the event is still there.
 http::Response render_manifest(const Call& call, Stamp stamp) {
   json::Writer body;
-  body["event"] = json::event_text(call.event->id);
+  json::write_event(body, call.event->id);
   body["revision"] = call.event->index.revision();
   json::write_stamp(body, stamp);
   http::Response response = json_response(200, body);
@@ -198,20 +199,7 @@ std::optional<http::Lane> lane_for_body(const Call& call, bool heavy) {
   return lane_for(call.exchange->request().body.size() > kHugeBodyBytes);
 }
 
-void deliver(const SharedCall& call, client::Reply&& reply) {
-  if (call->recalled && reply.is(api::Status::kEventArchived))
-    return ask_for_name_again(call, reply);
-  // The group that is silent may have only an archived event of this name.
-  if (call->recalled && reply.cause == client::Cause::kTimedOut)
-    call->services.events.find_id(call->reference, false, [](auto&&...) {});
-  if (call->event && reply.result &&
-      api::revision_of(*reply.result) > call->event->index.revision()) {
-    return fetch_labels(call, std::move(reply));
-  }
-  if (reply.result && !call->neighbours.can_show(*reply.result)) {
-    return mend_neighbours(
-        call, [call, reply = std::move(reply)]() mutable { deliver(call, std::move(reply)); });
-  }
+void write_answer(const SharedCall& call, client::Reply&& reply) {
   if (!reply.result || !json::is_large(*reply.result)) return call->respond(render(*call, reply));
   // A write has taken effect, so its answer is not turned away here.
   http::Claim waiting(call->is_write() ? nullptr : &call->services.rooms.backlog);
@@ -226,6 +214,30 @@ void deliver(const SharedCall& call, client::Reply&& reply) {
         return render(*call, reply);
       },
       [call = call.get()](http::Response response) { call->respond(std::move(response)); });
+}
+
+void deliver(const SharedCall& call, client::Reply&& reply) {
+  if (call->recalled && reply.is(api::Status::kEventArchived))
+    return ask_for_name_again(call, reply);
+  // The group that is silent may have only an archived event of this name.
+  if (call->recalled && reply.cause == client::Cause::kTimedOut)
+    call->services.events.find_id(call->reference, false, [](auto&&...) {});
+  if (call->event && reply.result &&
+      api::revision_of(*reply.result) > call->event->index.revision()) {
+    return fetch_labels(call, std::move(reply));
+  }
+  if (reply.result && !call->neighbours.can_show(*reply.result)) {
+    return mend_neighbours(
+        call, [call, reply = std::move(reply)]() mutable { deliver(call, std::move(reply)); });
+  }
+  std::vector<api::EventId> dates;
+  if (reply.result && !call->is_write()) dates = json::dates_in(*reply.result);
+  if (dates.empty()) return write_answer(call, std::move(reply));
+  call->services.date_names.find(std::move(dates),
+                                 [call, reply = std::move(reply)](json::DateNames names) mutable {
+                                   call->neighbours.names = std::move(names);
+                                   write_answer(call, std::move(reply));
+                                 });
 }
 
 }  // namespace
@@ -260,7 +272,7 @@ http::Response render(const Call& call, const client::Reply& reply) try {
   }
   // An entry names its event itself.
   if (call.event && !(logged && reply.get<api::EventEntry>() != nullptr))
-    body["event"] = json::event_text(call.event->id);
+    json::write_event(body, call.event->id);
   if (logged && reply.result) {
     json::write_result(body, *reply.result, reply.stamp, call.event ? &call.event->index : nullptr,
                        &call.neighbours);

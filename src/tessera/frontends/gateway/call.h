@@ -18,6 +18,7 @@ constexpr size_t kMaxKeyBytes = 255;
 
 struct Call;
 class ClusterView;
+class DateNames;
 class Feeds;
 class Metrics;
 class PublicMaps;
@@ -32,6 +33,7 @@ struct Services {
   Backend* operators;  // Null, like `cluster`, in a gateway without operator tokens.
   ClusterView* cluster;
   EventFinder& events;
+  DateNames& date_names;
   Feeds& feeds;
   SeatMaps& seat_maps;
   PublicMaps& public_maps;

@@ -9,6 +9,7 @@
 #include "tessera/frontends/gateway/assets.h"
 #include "tessera/frontends/gateway/batch.h"
 #include "tessera/frontends/gateway/cluster_view.h"
+#include "tessera/frontends/gateway/date_names.h"
 #include "tessera/frontends/gateway/feeds.h"
 #include "tessera/frontends/gateway/metrics.h"
 #include "tessera/frontends/gateway/overload.h"
@@ -192,6 +193,7 @@ class Handler final : public http::Handler {
                   shared_->cluster ? &operators_ : nullptr,
                   shared_->cluster.get(),
                   events_,
+                  date_names_,
                   feeds_,
                   seat_maps_,
                   shared_->public_maps,
@@ -284,6 +286,7 @@ class Handler final : public http::Handler {
   Backend sale_;
   Backend operators_;
   EventFinder events_;
+  DateNames date_names_{sale_, station_.silences};
   Feeds feeds_;
   SeatMaps seat_maps_;
   Services services_;

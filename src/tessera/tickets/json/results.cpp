@@ -7,7 +7,6 @@
 #include <stdexcept>
 #include <unordered_map>
 
-#include "tessera/tickets/api/command.h"
 #include "tessera/tickets/json/feed_receipt.h"
 #include "tessera/tickets/json/manifest.h"
 
@@ -15,8 +14,6 @@ namespace tessera::json {
 namespace {
 
 constexpr size_t kFirstBlockBytes = 2 * kKiB;
-// Writing an item takes on the order of a microsecond.
-constexpr size_t kManyItems = 1000;
 
 constexpr std::array kSaleStates{"open", "not_open", "closed", "paused", "cancelled"};
 constexpr std::array kChangeKinds{"held",     "extended", "released",  "expired", "sold",
@@ -121,24 +118,6 @@ void put_payload(Writer& out, ByteView payload) {
   out["payload_base64"] = absl::Base64Escape({bytes.data(), bytes.size()});
 }
 
-void write_order_ref(Writer& out, api::OrderRef ref) {
-  if (ref.event != 0) out["event"] = event_text(ref.event);
-  out["order"] = order_text(ref.order);
-  out["version"] = api::version_of(ref.order);
-}
-
-void put_lineage(Writer& out, const api::Lineage& lineage, Labels labels) {
-  if (lineage.package != 0) out["package"] = order_text(lineage.package);
-  if (lineage.from.order != 0)
-    out.object(lineage.received ? "passed_from" : "replaces",
-               [&](Writer& inner) { write_order_ref(inner, lineage.from); });
-  if (count_of(lineage.passed) == 0) return;
-  out.object("passed", [&](Writer& passed) {
-    put_places(passed, lineage.passed, labels);
-    passed["total"] = lineage.passed_total;
-  });
-}
-
 class ResultWriter {
  public:
   ResultWriter(Stamp stamp, const api::SeatIndex* index, Neighbours* neighbours)
@@ -157,7 +136,7 @@ class ResultWriter {
   }
 
   void operator()(Writer& out, const api::Part& part) const {
-    out["event"] = event_text(part.event);
+    put_date(out, part.event);
     if (part.order != 0) out["order"] = order_text(part.order);
     if (count_of(part.places) > 0)
       put_places(out, part.places, labels_of(part.event, part.revision));
@@ -281,7 +260,7 @@ class ResultWriter {
   }
 
   void operator()(Writer& out, const api::FeedRecord& record) const {
-    if (record.event != api::kCatalogue) out["event"] = event_text(record.event);
+    if (record.event != api::kCatalogue) write_event(out, record.event);
     out["id"] = std::to_string(record.id);
     out["previous"] = std::to_string(record.previous);
     out["kind"] = kRecordKinds.at(static_cast<size_t>(record.kind));
@@ -342,13 +321,12 @@ class ResultWriter {
   }
 
   void operator()(Writer& out, const api::EventEntry& entry) const {
-    out["event"] = event_text(entry.event);
+    write_event(out, entry.event);
     out["name"] = entry.name;
     out["group"] = entry.group();
     out["expected_demand"] = entry.expected_demand;
     out["archived"] = entry.retired;
     if (api::is_series(entry.event)) out["is_series"] = true;
-    if (api::is_date(entry.event)) out["series"] = event_text(api::tenant_of(entry.event));
   }
 
   void operator()(Writer& out, const api::EventPage& page) const {
@@ -379,6 +357,31 @@ class ResultWriter {
     if (neighbours_ == nullptr) throw std::runtime_error("the answer has another event's places");
     return {neighbours_->labels(event, revision), revision};
   }
+  void put_date(Writer& out, api::EventId date) const {
+    out["event"] = event_text(date);
+    if (neighbours_ == nullptr) return;
+    const auto known = neighbours_->names.find(date);
+    if (known != neighbours_->names.end()) out["name"] = known->second;
+  }
+
+  void write_order_ref(Writer& out, api::OrderRef ref) const {
+    if (ref.event != 0) put_date(out, ref.event);
+    out["order"] = order_text(ref.order);
+    out["version"] = api::version_of(ref.order);
+  }
+
+  void put_lineage(Writer& out, const api::Lineage& lineage, Labels labels) const {
+    if (lineage.package != 0) out["package"] = order_text(lineage.package);
+    if (lineage.from.order != 0)
+      out.object(lineage.received ? "passed_from" : "replaces",
+                 [&](Writer& inner) { write_order_ref(inner, lineage.from); });
+    if (count_of(lineage.passed) == 0) return;
+    out.object("passed", [&](Writer& passed) {
+      put_places(passed, lineage.passed, labels);
+      passed["total"] = lineage.passed_total;
+    });
+  }
+
   void put_parts(Writer& out, const std::vector<api::Part>& parts) const {
     if (!parts.empty()) out.objects("parts", parts, *this);
   }
@@ -388,33 +391,6 @@ class ResultWriter {
   Neighbours* neighbours_;
 };
 
-template <class T>
-size_t count_items(const T& part) {
-  const auto sum = [](const auto& items) {
-    size_t count = items.size();
-    for (const auto& item : items) count += count_items(item);
-    return count;
-  };
-  if constexpr (api::OneOf<T, api::Conflict>) return api::count_of(part.seats);
-  if constexpr (api::OneOf<T, api::BlockedRun>) return part.seats.count;
-  if constexpr (api::OneOf<T, api::HoldInfo, api::Change, api::Part>)
-    return api::count_of(part.places);
-  if constexpr (api::OneOf<T, api::Order>) {
-    return api::count_of(part.places) + part.payload.size() / 128 + part.lineage.parts.size();
-  }
-  if constexpr (api::OneOf<T, api::Availability>) return part.sections.size();
-  if constexpr (api::OneOf<T, api::SeatMap>) return part.seat_count / 256;
-  if constexpr (api::OneOf<T, api::PackedManifest>) return kManyItems + 1 + part.bytes.size() / 64;
-  if constexpr (api::OneOf<T, api::Held>) return sum(part.parts);
-  if constexpr (api::OneOf<T, api::BuyerInfo>) return sum(part.holds);
-  if constexpr (api::OneOf<T, api::OrderPage>) return sum(part.orders);
-  if constexpr (api::OneOf<T, api::FeedRecord>) return count_items(part.order);
-  if constexpr (api::OneOf<T, api::FeedPage>) return sum(part.records);
-  if constexpr (api::OneOf<T, api::ChangePage>) return sum(part.changes);
-  if constexpr (api::OneOf<T, api::BlockPage>) return sum(part.runs);
-  return 0;
-}
-
 }  // namespace
 
 Object make_object() {
@@ -422,6 +398,11 @@ Object make_object() {
       boost::json::make_shared_resource<boost::json::monotonic_resource>(kFirstBlockBytes));
   object.reserve(8);
   return object;
+}
+
+void write_event(Writer& out, api::EventId event) {
+  out["event"] = event_text(event);
+  if (api::is_date(event)) out["series"] = event_text(api::tenant_of(event));
 }
 
 void write_stamp(Writer& out, Stamp stamp) {
@@ -450,43 +431,6 @@ void write_change(Writer& out, const api::Change& change, api::Cursor cursor,
     out[change.kind == api::ChangeKind::kReturned ? "returned_ms" : "rewound_ms"] =
         change.rewound_ms;
 }
-
-bool has_labels(const api::Result& result) {
-  return std::visit(
-      []<class T>(const T&) {
-        return !api::OneOf<T, api::Status, api::Extended, api::Purchased, api::Refunded,
-                           api::OrderRefunded, api::OrderChanged, api::Amended, api::Covered,
-                           api::EventEntry, api::EventPage, api::Placement, api::FeedPage,
-                           api::ConsumerList, api::FeedUnread>;
-      },
-      result);
-}
-
-std::vector<std::pair<api::EventId, api::Revision>> neighbours_in(const api::Result& result) {
-  std::vector<std::pair<api::EventId, api::Revision>> needed;
-  if (const auto* held = std::get_if<api::Held>(&result)) {
-    for (const api::Part& part : held->parts) needed.emplace_back(part.event, part.revision);
-  }
-  if (const auto* refused = std::get_if<api::PartRefused>(&result);
-      refused != nullptr && refused->status == api::Status::kConflict) {
-    needed.emplace_back(refused->event, refused->conflict.revision);
-  }
-  if (const auto* page = std::get_if<api::FeedPage>(&result)) {
-    for (const api::FeedRecord& record : page->records) {
-      if (record.kind == api::RecordKind::kRestored) continue;
-      if (needed.empty() || needed.back().first != record.event)
-        needed.emplace_back(record.event, 0);
-      needed.back().second = std::max(needed.back().second, record.order.revision);
-    }
-  }
-  return needed;
-}
-
-size_t items_in(const api::Result& result) {
-  return std::visit([](const auto& held) { return count_items(held); }, result);
-}
-
-bool is_large(const api::Result& result) { return items_in(result) > kManyItems; }
 
 std::string to_text(const Object& object) { return boost::json::serialize(object); }
 

@@ -1,6 +1,7 @@
 // Results in their JSON form. Equal results give equal text, so a retry's answer is the original.
 #pragma once
 
+#include "tessera/tickets/api/command.h"
 #include "tessera/tickets/api/result.h"
 #include "tessera/tickets/api/seat_index.h"
 #include "tessera/tickets/json/neighbours.h"
@@ -20,6 +21,13 @@ void write_result(Writer& out, const api::Result& result, Stamp stamp, const api
 bool has_labels(const api::Result& result);
 // The other events whose labels it has, each with the revision that it needs.
 std::vector<std::pair<api::EventId, api::Revision>> neighbours_in(const api::Result& result);
+// The dates whose names a read shows, ascending. An export and the feed have only IDs, which never
+// change.
+std::vector<api::EventId> dates_in(const api::Result& result);
+// The read of the catalogue that has those names.
+api::ListEvents listing_of(const std::vector<api::EventId>& dates);
+// Its ID, and a date's series.
+void write_event(Writer& out, api::EventId event);
 void write_stamp(Writer& out, Stamp stamp);
 // `cursor` is the one that follows the change.
 void write_change(Writer& out, const api::Change& change, api::Cursor cursor,
