@@ -100,7 +100,9 @@ class OldData : public testing::TestWithParam<const char*> {
   }
 
   static uint8_t first_format() {
-    return GetParam() == std::string_view("6748e4c") ? 4 : kOldestFormat;
+    const std::string_view release = GetParam();
+    if (release == "cd0e677") return 5;
+    return release == "6748e4c" ? 4 : kOldestFormat;
   }
 
   void finish_the_upgrade() {
@@ -307,7 +309,8 @@ TEST_P(OldData, AnotherServiceKeyIsRefusedAndChangesNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, OldData,
-                         testing::Values("14945a9", "07bf891", "d131133", "620845a", "6748e4c"));
+                         testing::Values("14945a9", "07bf891", "d131133", "620845a", "6748e4c",
+                                         "cd0e677"));
 INSTANTIATE_TEST_SUITE_P(Releases, WithoutDigests, testing::Values("14945a9"));
 INSTANTIATE_TEST_SUITE_P(Releases, WithoutDecimals, testing::Values("14945a9", "07bf891"));
 
