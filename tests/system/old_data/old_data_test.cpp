@@ -308,9 +308,31 @@ TEST_P(OldData, AnotherServiceKeyIsRefusedAndChangesNothing) {
   EXPECT_EQ(value_of(admin_->call({0, 3}, admin::GetStatus{}, 30s).value).host.rejoins, 0);
 }
 
+using WithoutEndBlock = OldData;
+
+// Only a replica's mark knows where such a log ends, and the marks stay behind.
+TEST_P(WithoutEndBlock, ALogThatWasCopiedAfterVacateIsTakenWithoutALoss) {
+  move_in();
+  const auto run_for_each = [&](const std::vector<std::string>& words) {
+    for (ReplicaId id = 0; id < 5; ++id) {
+      std::vector<std::string> arguments = words;
+      arguments.insert(arguments.end(), {"--config", config::cluster_file_in(folder_), "-g", "0",
+                                         "-r", std::to_string(id), "--marks", folder_ / "marks"});
+      const Ran ran = run_tessera(arguments);
+      EXPECT_EQ(ran.code, 0) << ran.output;
+    }
+  };
+  run_for_each({"vacate"});
+  fs::remove_all(folder_ / "marks");
+  run_for_each({"vouch", "--yes", "--vacated"});
+  start();
+  expect_the_same_answers();
+}
+
 INSTANTIATE_TEST_SUITE_P(Releases, OldData,
                          testing::Values("14945a9", "07bf891", "d131133", "620845a", "6748e4c",
                                          "cd0e677"));
+INSTANTIATE_TEST_SUITE_P(Releases, WithoutEndBlock, testing::Values("6748e4c"));
 INSTANTIATE_TEST_SUITE_P(Releases, WithoutDigests, testing::Values("14945a9"));
 INSTANTIATE_TEST_SUITE_P(Releases, WithoutDecimals, testing::Values("14945a9", "07bf891"));
 

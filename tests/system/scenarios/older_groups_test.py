@@ -1,36 +1,42 @@
-"""Groups of format 3 that the previous release runs sell unheard, and can be written off."""
+"""Groups of format 3 that have sold unheard, as release 0.3.0 let them, can be written off."""
 
 import re
 import shutil
 import signal
 import socket
 
-from groups_test import copy_folder, deaf_file, refused, write_off_the_last
+from groups_test import copy_folder, refused, write_off_the_last
+from leftovers import resume
 from previous_release_test import OLD, main
-from rig import Cluster, addresses, ip_of, port_of, tessera
+from rig import addresses, ip_of, port_of, tessera
 from scenario import PATIENCE_S, eventually, promise, within
 
+UNHEARD = "until it has reached group 0"
 
-def init_older(groups, **changed):
-    return Cluster.init(groups=groups, replicas=1, flags=("--log-format", 3), **changed)
+
+def start_groups(cluster, *groups, **options):
+    for group in groups:
+        cluster.start(group, 0, **options)
+    for group in groups:
+        cluster.leader(group)
+
+
+def start_unheard(cluster, group, file, **options):
+    (cluster.folder / f"g{group}-r0.out").unlink(missing_ok=True)
+    cluster.start(group, 0, file=file, **options)
+    promise(within(30, lambda: UNHEARD in cluster.log(group, 0)), "no warning")
+
+
+def expect_a_wait(cluster, *words, **options):
+    done = cluster(*words, "--timeout", "1s", "--json", check=False, **options)
+    promise(done.returncode != 0 and "timed_out" in done.stdout, (words, done))
 
 
 def test_a_group_that_no_file_has_is_written_off_with_its_events_only_if_asked():
     """As an earlier release's restore left it out: only events tell of group 2."""
-    whole = init_older(groups=3)
-    text = whole.file.read_text()
-    cluster = copy_folder(whole, "rest")
-    cluster.file.write_text(text[:text.rindex("[[group]]")])
-    deaf = deaf_file(whole)
-    whole.start(0, 0, file=cluster.file)
-    whole.start(1, 0, file=cluster.file)
-    whole.start(2, 0, file=deaf, program=OLD)
-    whole.wait_ready()
-    for name in ("lost", "emigrant"):
-        whole("event", "create", name, "--grid", "1x1x5", "--group", 2)
-    order = whole.sell("emigrant", 1)["order"]
-    whole("event", "move", "emigrant", "--to", 1)
-    whole.stop((2, 0))
+    cluster, facts = resume("emigrant")
+    order = facts["order"]
+    cluster.start_all()
 
     promise("group retire 2" in refused(cluster, "backup", "saved"), "no way on is shown")
     done = cluster("group", "retire", 2, check=False)
@@ -46,15 +52,9 @@ def test_a_group_that_no_file_has_is_written_off_with_its_events_only_if_asked()
 
 def bring_back_a_written_off_group():
     """Returns the cluster, a host whose file still lists group 1, and the ID of its event."""
-    cluster = init_older(groups=2)
-    behind = copy_folder(cluster, "behind")
-    deaf = deaf_file(cluster)
-    cluster.start(0, 0)
-    cluster.start(1, 0, file=deaf, program=OLD)
-    cluster.wait_ready()
-    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
-    cluster.sell(event, 1)
-    cluster.stop((1, 0))
+    cluster, facts = resume("deaf_second_group")
+    behind, event = copy_folder(cluster, "behind"), facts["event"]
+    start_groups(cluster, 0)
     write_off_the_last(cluster, 1)
     listed = shutil.copy(behind.file, cluster.folder / "before.toml")
     cluster.start(1, 0, file=listed)
@@ -114,18 +114,13 @@ def test_a_written_off_group_that_came_back_stops_selling():
 
 
 def test_a_written_off_group_that_is_given_the_new_file_stops_selling():
-    cluster = init_older(groups=2)
-    listed = shutil.copy(cluster.file, cluster.folder / "listed.toml")
-    deaf = deaf_file(cluster)
+    cluster, facts = resume("deaf_second_group")
+    listed, deaf, event = (cluster.folder / "listed.toml", cluster.folder / "deaf.toml",
+                           facts["event"])
     its_own = shutil.copy(deaf, cluster.folder / "its-own.toml")
-    cluster.start(0, 0)
-    cluster.start(1, 0, file=its_own, program=OLD)
-    cluster.wait_ready()
-    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
-    cluster.stop((1, 0))
-    cluster.start(1, 0, file=its_own)
+    start_groups(cluster, 0)
+    start_unheard(cluster, 1, its_own)
     write_off_the_last(cluster, 1)
-    eventually(lambda: "serving" in cluster.log(1, 0).partition("serving")[2], "its second start")
     shutil.copy(cluster.file, its_own)
     promise(within(30, lambda: "group_closed" in cluster(
         "event", "pin", event, "--json", file=deaf, check=False).stdout), "it has not heard")
@@ -137,40 +132,34 @@ def test_a_written_off_group_that_is_given_the_new_file_stops_selling():
     promise(within(30, archive_and_look), "it cannot retire")
 
 
-def write_off_a_group_that_runs_on():
-    """Group 2 reaches every group but 0. Returns the cluster, its own file, and its event's ID."""
-    cluster = init_older(groups=3, balance="off")
-    listed = shutil.copy(cluster.file, cluster.folder / "listed.toml")
-    deaf = deaf_file(cluster)
-    cluster.start(0, 0)
-    cluster.start(1, 0, file=listed)
-    cluster.start(2, 0, file=deaf, program=OLD)
-    cluster.wait_ready()
-    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 2)["event"]
-    cluster.sell(event, 1)
+def write_off_a_group_that_runs_on(program=OLD):
+    """Group 2 reaches every group but 0. Returns the cluster, its own file, and the facts."""
+    cluster, facts = resume("deaf_third_group")
+    deaf = cluster.folder / "deaf.toml"
+    start_groups(cluster, 0)
+    start_groups(cluster, 1, file=cluster.folder / "listed.toml")
+    start_unheard(cluster, 2, deaf, program=program)
     write_off_the_last(cluster, 2)
-    return cluster, deaf, event
+    return cluster, deaf, facts
 
 
 def test_no_event_leaves_a_group_with_which_it_was_written_off():
-    cluster, deaf, event = write_off_a_group_that_runs_on()
+    cluster, deaf, facts = write_off_a_group_that_runs_on()
+    event = facts["event"]
     cluster.stop((1, 0))
     cluster.start(1, 0, file=cluster.folder / "listed.toml")
     eventually(lambda: cluster("status", check=False).returncode == 0, "group 1")
-    done = cluster("event", "move", event, "--to", 1, file=deaf, check=False)
-    promise(done.returncode == 2 and "written off" in done.stdout + done.stderr, done)
+    expect_a_wait(cluster, "event", "move", event, "--to", 1, file=deaf)
     promise(cluster.json("event", "where", event, file=deaf)["group"] == 2, "it has left")
     promise("buyer-1" in cluster("event", "export", event, file=deaf).stdout, "no order")
 
 
 def test_a_write_off_that_comes_too_late_shuts_no_event_out():
-    cluster = init_older(groups=3, balance="off")
+    cluster, _ = resume("deaf_third_group")
     deaf, blind = cluster.folder / "deaf.toml", cluster.folder / "blind.toml"
-    deaf.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(9, 1)))
     blind.write_text(cluster.file.read_text().replace(addresses(2, 1), addresses(8, 1)))
-    cluster.start(2, 0, file=deaf, program=OLD)
-    cluster.start_all()
-    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 2)
+    start_groups(cluster, 0, 1)
+    start_unheard(cluster, 2, deaf, program=OLD)
     with socket.socket(type=socket.SOCK_DGRAM) as stand_in:
         stand_in.bind((ip_of(8, 0), port_of(8, 0)))
         stand_in.settimeout(PATIENCE_S)
@@ -189,26 +178,17 @@ def test_a_write_off_that_comes_too_late_shuts_no_event_out():
     promise(done.returncode == 0, done)
 
 
-def add_a_later_group(cluster, deaf):
-    cluster("add-group", addresses(3, 1))
+def with_a_written_off_event_in_a_later_group():
+    cluster, facts = resume("moved_on")
+    deaf = cluster.folder / "deaf.toml"
+    cluster.start(1, 0, file=cluster.folder / "listed.toml")
+    cluster.start(2, 0, file=deaf, program=OLD)
     cluster.start_all()
-    text = cluster.file.read_text()
-    deaf.write_text(deaf.read_text() + text[text.rindex("[[group]]"):])
-
-
-def move_a_written_off_event_to_a_later_group():
-    cluster, deaf, event = write_off_a_group_that_runs_on()
-    add_a_later_group(cluster, deaf)
-
-    def move():
-        return cluster("event", "move", event, "--to", 3, file=deaf, check=False).returncode == 0
-
-    eventually(move, "group 2 to read its file")
-    return cluster, deaf, event
+    return cluster, deaf, facts["event"]
 
 
 def test_a_backup_fails_while_a_written_off_event_lives_in_a_later_group():
-    cluster, deaf, event = move_a_written_off_event_to_a_later_group()
+    cluster, deaf, event = with_a_written_off_event_in_a_later_group()
     done = cluster("backup", "saved", check=False)
     promise(done.returncode == 1 and f"{event} was written off" in done.stderr, done)
     cluster("event", "pause", event, file=deaf)
@@ -226,23 +206,13 @@ def test_a_backup_fails_while_a_written_off_event_lives_in_a_later_group():
 
 
 def test_a_written_off_group_sells_only_the_immigrants_that_the_cluster_still_has():
-    cluster = init_older(groups=3, balance="off")
+    cluster, facts = resume("immigrants")
+    early, late = facts["early"], facts["late"]
+    listed, deaf = cluster.folder / "listed.toml", cluster.folder / "deaf.toml"
     behind = copy_folder(cluster, "behind")
-    listed = shutil.copy(cluster.file, cluster.folder / "before.toml")
-    deaf = deaf_file(cluster)
-    cluster.start(0, 0)
-    cluster.start(1, 0, file=listed)
-    cluster.start(2, 0, file=deaf, program=OLD)
-    cluster.wait_ready()
-    early, late = (cluster.json("event", "create", name, "--grid", "1x1x500", "--group", 1)["event"]
-                   for name in ("early", "late"))
-    cluster("event", "move", early, "--to", 2, "--pin")
-    cluster.stop((2, 0))
-    write_off_the_last(cluster, 2)
-    cluster.start(2, 0, file=deaf, program=OLD)
-    behind.wait_ready()
-    behind("event", "move", late, "--to", 2, "--pin")
-    cluster.stop((2, 0))
+    shutil.copy(listed, behind.file)
+    start_groups(cluster, 0)
+    start_groups(cluster, 1, file=listed)
     cluster.start(2, 0, file=listed)
     # Group 0 would say that it is archived.
     promise(within(60, lambda: "group_closed" in cluster(
@@ -265,26 +235,21 @@ def test_a_written_off_group_that_came_back_and_died_is_written_off_again():
 
 
 def test_the_switch_enrols_a_group_that_has_never_reached_group_0():
-    cluster = init_older(groups=2)
-    cluster.start(1, 0, file=deaf_file(cluster), program=OLD)
-    cluster.start_all()
-    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
-    cluster.stop((1, 0))
-    cluster.start(1, 0, file=deaf_file(cluster))
-    eventually(lambda: "until it has reached group 0" in cluster.log(1, 0), "its upgrade")
+    cluster, _ = resume("deaf_second_group")
+    start_groups(cluster, 0)
+    start_unheard(cluster, 1, cluster.folder / "deaf.toml")
     cluster("upgrade", "finish")
-    cluster.sell("gala", 1)
+    cluster.sell("gala", 2)
     cluster.stop((1, 0))
     done = write_off_the_last(cluster, 1, check=False)
     promise(done.returncode == 1 and "newest file" in done.stderr, done)
 
 
 def test_the_switch_leaves_out_a_written_off_group_whose_events_stay_there():
-    cluster, deaf, event = write_off_a_group_that_runs_on()
+    cluster, deaf, facts = write_off_a_group_that_runs_on()
     said = cluster("upgrade", "finish", file=cluster.folder / "listed.toml").stdout
     promise("Group 1 has switched" in said and "Group 2" not in said, said)
-    done = cluster("event", "move", event, "--to", 1, file=deaf, check=False)
-    promise(done.returncode == 2, done)
+    expect_a_wait(cluster, "event", "move", facts["event"], "--to", 1, file=deaf)
     cluster("backup", "saved")
     shutil.copy(cluster.folder / "listed.toml", deaf)
     promise(within(30, lambda: "group 2 was written off" in cluster(
@@ -292,15 +257,11 @@ def test_the_switch_leaves_out_a_written_off_group_whose_events_stay_there():
 
 
 def test_a_host_does_not_deny_an_event_whose_group_has_yet_to_reach_group_0():
-    cluster = Cluster.up(1, 1, flags=("--log-format", 3))
-    older = shutil.copy(cluster.file, cluster.folder / "older.toml")
-    cluster("add-group", addresses(1, 1))
-    own_file = cluster.folder / "own.toml"
-    own_file.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(0, 1, site=2)))
-    cluster.start(1, 0, file=own_file, program=OLD)
-    cluster.wait_ready()
-    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
-    order = cluster.sell("gala", 1)["order"]
+    cluster, facts = resume("added")
+    older, own_file = cluster.folder / "older.toml", cluster.folder / "deaf.toml"
+    order = facts["order"]
+    start_groups(cluster, 0)
+    start_unheard(cluster, 1, own_file, program=OLD)
 
     def ask():
         return cluster("order", "gala", order, "--timeout", "1s", file=older, check=False)

@@ -1,4 +1,4 @@
-"""Machines that run the previous release, which knows less of stays."""
+"""Machines that run the previous release, beside those that run this one."""
 
 import shutil
 
@@ -7,7 +7,7 @@ from machines import all_ready, bring_up, get_ready, hold, sell, selling, start,
 from previous_release_test import OLD
 from put_off_test import closing_soon, promise_few_entries_for_one_hold, raise_a_doubt
 from rig import PROGRAM
-from scenario import PATIENCE_S, eventually, known_issue, promise, within
+from scenario import PATIENCE_S, eventually, promise, within
 
 LEFT_BEHIND = "its files were left behind"
 
@@ -27,8 +27,7 @@ def move(*machines):
 
 def promise_that_they_stay_behind(cluster, old, unaware):
     def refusals():
-        return [peer.log().count(f"replica {one.place} runs an earlier release on files")
-                for one in old for peer in unaware]
+        return [one.log().count(LEFT_BEHIND) for one in old]
     before = refusals()
     start(*unaware, *old)
     eventually(lambda: any(machine.is_ready() for machine in old) or all(
@@ -38,7 +37,7 @@ def promise_that_they_stay_behind(cluster, old, unaware):
 
 
 def move_two_and_sell(log_format, go_back=False):
-    """All are then stopped. A and B lack the sale, and the old C and D have 0.3.0."""
+    """All are then stopped. A and B lack the sale, and the old C and D go back a release."""
     cluster, (a, b, c, d, e) = selling(flags=("--log-format", log_format))
     stop(a, b, c, d, e)
     copies = move(c, d)
@@ -61,11 +60,9 @@ def test_two_old_hosts_of_the_previous_release_stay_behind():
         machine.reboot()
     promise_that_they_stay_behind(cluster, (c, d), (a, b))
 
-    # They have outbid their successors by now, which an upgrade must not make good.
     run(PROGRAM, c, d)
+    promise_that_they_stay_behind(cluster, (c, d), (a, b))
     start(a, b, c, d)
-    eventually(lambda: c.is_ready() or all(LEFT_BEHIND in old.log() for old in (c, d)), "the wait")
-    promise(hold(cluster, timeout="1s").returncode != 0, "the seat was held again")
     bring_up(e)
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
 
@@ -90,20 +87,17 @@ def promise_no_second_sale(cluster, *machines):
     promise(hold(cluster, timeout="20s").returncode != 0, "the seat was held again")
 
 
-@known_issue
 def test_old_hosts_of_the_previous_release_stay_behind_in_format_3():
     cluster, (a, b, c, d, _) = move_two_and_sell(3)
     promise_no_second_sale(cluster, a, b, c, d)
 
 
-@known_issue
 def test_old_hosts_stay_behind_beside_two_peers_of_the_previous_release():
     cluster, (a, b, c, d, _) = move_two_and_sell(4)
     run(OLD, a, b)
     promise_no_second_sale(cluster, a, b, c, d)
 
 
-@known_issue
 def test_old_hosts_stay_behind_after_their_copies_have_gone_back():
     cluster, (a, b, c, d, _) = move_two_and_sell(4, go_back=True)
     promise_no_second_sale(cluster, a, b, c, d)
@@ -175,7 +169,7 @@ def test_a_restart_stops_nothing_after_only_the_moved_replicas_went_back_and_swi
     assert not any("new incarnation" in machine.log() for machine in machines)
 
 
-def test_a_move_that_is_called_off_late_keeps_the_sale_of_a_peer_without_stays():
+def test_a_move_that_is_called_off_late_sells_no_seat_again_beside_peers_that_went_back():
     cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
     stop(a, b, c, d, e)
     run(OLD, a, b)
@@ -190,14 +184,14 @@ def test_a_move_that_is_called_off_late_keeps_the_sale_of_a_peer_without_stays()
         copy("vacate")
     for original in c, d, e:
         original("vouch", "--yes", "--accept-loss")
-    machines = a, b, c, d, e
-    start(*machines)
-    promise(get_ready(machines, lambda: any("stopped answering" in one.log() for one in machines)),
-            "the group stopped as diverged")
+    promise_that_they_stay_behind(cluster, (c, d, e), (a, b))
+    for copy in copies:
+        copy("vouch", "--yes", "--accept-loss")
+    bring_up(a, b, *copies)
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
 
 
-def test_originals_that_no_peer_would_tell_of_their_copies_get_no_plain_vouch():
+def test_originals_whose_copies_have_sold_in_format_3_get_no_plain_vouch():
     cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
     stop(a, b, c, d, e)
     run(OLD, a, b)
@@ -232,7 +226,6 @@ def fill_the_log(cluster, machine):
     eventually(lambda: any(is_reused() for _ in range(100)), "a trim", 5 * PATIENCE_S)
 
 
-@known_issue
 def test_it_keeps_the_proof_after_the_previous_release_has_trimmed_its_log():
     go_back_and_forth_in_format_3(fill_the_log)
 

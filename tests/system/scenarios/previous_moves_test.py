@@ -1,18 +1,19 @@
-"""Moves of the real previous release's replicas, with this release's command line.
+"""Moves of earlier releases' replicas, with this release's command line.
 
-It is found as in previous_release_test.py.
+The previous one is found as in previous_release_test.py.
 """
 
 import shutil
 
 from data_files import SMALL_LOG, has_order, sell, vouch
+from leftovers import unpack
 from previous_release_test import OLD, main
 from rig import Cluster
 from scenario import promise
 
 
 def sell_and_stop():
-    cluster = Cluster.init(flags=("--log-format", 4), **SMALL_LOG)
+    cluster = Cluster.init(flags=("--log-format", 5), **SMALL_LOG)
     for replica in range(3):
         cluster.start(0, replica, program=OLD)
     cluster("event", "create", "gala", "--grid", "1x1x5", "--timeout", "60s")
@@ -22,8 +23,8 @@ def sell_and_stop():
     return cluster
 
 
-def test_its_log_gets_no_plain_vouch_if_vacate_was_skipped():
-    cluster = sell_and_stop()
+def test_a_log_without_an_end_block_gets_no_plain_vouch_if_vacate_was_skipped():
+    cluster, _ = unpack("no_end_block")
     shutil.rmtree(cluster.marks(0, 0))
     done = vouch(cluster, 0)
     promise(done.returncode != 0 and "after `tessera vacate`" in done.stderr, done)

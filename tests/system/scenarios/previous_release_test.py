@@ -6,6 +6,7 @@ TESSERA_PREVIOUS may name that release's program instead.
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import sys
@@ -15,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import scenario
+from new_requests import expect_refusals
 from rig import PROGRAM as NEW, Cluster, addresses, settings, tessera
 from scenario import PATIENCE_S, eventually, promise
 
@@ -61,7 +63,7 @@ class Sale:
 
     Two of its benchmarks run in rounds, beside one of today's. Each round checks its answers and
     compares the replicas' states. One more buyer goes on between rounds, at an event that lasts
-    through the whole upgrade.
+    through the whole upgrade, and refunds every other order. Short events come and go beside it.
     """
 
     def __init__(self, cluster, adds_seats):
@@ -72,13 +74,15 @@ class Sale:
         self.over = threading.Event()
         self.rounds = []
         self.calls = []
+        self.archived = 0
         if adds_seats:
             self.post("imports", venue(300))
-        pool = ThreadPoolExecutor(4)
+        pool = ThreadPoolExecutor(5)
         self.work = [pool.submit(self.bench, "library", OLD, ("--set", "moves_per_s=1")),
                      pool.submit(self.bench, "http", OLD, ("--gateway", GATEWAY)),
-                     pool.submit(self.bench, "today", NEW, ("--set", "moves_per_s=1")),
-                     pool.submit(self.buy)]
+                     pool.submit(self.bench, "today", NEW, (
+                         "--set", "moves_per_s=1", "--set", 'traffic.request_ids="random"')),
+                     pool.submit(self.buy), pool.submit(self.archive)]
 
     def bench(self, name, program, flags):
         while not self.over.is_set():
@@ -102,8 +106,26 @@ class Sale:
     def buy(self):
         for buyer in itertools.count(1):
             held = self.post("holds", {"buyer": str(buyer), "best": {"count": 1}})
-            self.post(f"holds/{held['hold']}/purchase", {})
+            order = self.post(f"holds/{held['hold']}/purchase", {})["order"]
+            if buyer % 2 == 0:
+                self.post(f"orders/{order}/refund", {})
             if self.over.wait(0.05):
+                return
+
+    def archive(self):
+        """The two releases' command lines take turns."""
+        for program in itertools.cycle((OLD, NEW)):
+            def run(*words):
+                return self.cluster(*words, "--json", "--timeout", "60s", program=program)
+            event = json.loads(run("event", "create", f"short-{self.archived}", "--grid", "1x1x5")
+                               .stdout)["event"]
+            held = json.loads(run("hold", event, "--buyer", 1, "--best", 2).stdout)
+            run("buy", event, held["hold"])
+            run("event", "pause", event)
+            seen = re.search(r"seen: (\d+)", run("event", "export", event).stderr)[1]
+            run("event", "archive", event, "--yes", "--seen", seen)
+            self.archived += 1
+            if self.over.wait(0.5):
                 return
 
     def expect_agreement(self):
@@ -173,13 +195,15 @@ def mix_the_releases(cluster, sale):
         if program == OLD:
             for replica in (1, 2, 3):
                 restart(cluster, replica, NEW)
+    eventually(lambda: all(one["checkpoints"] for one in every_status(cluster)
+                           if one["replica"] == 0), "checkpoints of this release")
     restart(cluster, 0, OLD)
 
 
 def expect_the_previous_rules(cluster, sale, web, old_format):
     refused = cluster("upgrade", "finish", check=False)
-    assert refused.returncode == 1 and "replica 4 of group 1 still runs 0.3.0" in refused.stderr
-    assert "replica 0 of group 0 still runs 0.3.0" in cluster("status").stdout
+    assert refused.returncode == 1 and "replica 4 of group 1 still runs 0.4.0" in refused.stderr
+    assert "replica 0 of group 0 still runs 0.4.0" in cluster("status").stdout
     status, answer = web("POST", "/v1/events/gala/imports", venue(301), "early")
     if old_format == 3:
         assert (status, answer["outcome"]) == (400, "not_done"), answer
@@ -189,6 +213,9 @@ def expect_the_previous_rules(cluster, sale, web, old_format):
     first, answer = sale.calls[0]
     assert answer.items() <= web(*first)[1].items()
     cluster.sell("gala", 1_000_000)
+    event = cluster.json("event", "create", "play", "--grid", "1x1x9")["event"]
+    cluster.sell(event, 1, "--seats", "S1", 1, 1, 2)
+    expect_refusals(web, event, "early")
     cluster("backup", "before")
     tessera("verify-backup", "before", program=OLD)
     assert formats(cluster) == {old_format}
@@ -212,14 +239,14 @@ def expect_no_way_back(cluster):
     cluster.stop((1, 2), how=signal.SIGTERM)
     files = files_in(cluster.data(1, 2), cluster.marks(1, 2))
     assert cluster.start(1, 2, program=OLD).wait(PATIENCE_S) == 1
-    assert "these files are in format 5" in cluster.log(1, 2)
+    assert "these files are in format 6" in cluster.log(1, 2)
     assert files_in(cluster.data(1, 2), cluster.marks(1, 2)) == files
 
     shutil.rmtree(cluster.data(1, 2))
     cluster.start(1, 2, program=OLD)
     eventually(lambda: "g1-r2: its group has switched" in cluster("status", check=False).stdout)
     cluster("backup", "after")
-    assert "in format 5" in tessera("verify-backup", "after", program=OLD, check=False).stderr
+    assert "in format 6" in tessera("verify-backup", "after", program=OLD, check=False).stderr
     by_old = cluster("backup", "by-old", program=OLD, check=False)
     assert by_old.returncode == 1 and "newer tessera" in by_old.stderr, by_old
     assert every_status(cluster)[5 + 2]["last_index"] == 0
@@ -248,7 +275,7 @@ def upgrade_while_it_sells(old_format):
         restart(cluster, replica, NEW)
     assert formats(cluster) == {old_format}
     cluster("upgrade", "finish")
-    eventually(lambda: formats(cluster) == {5})
+    eventually(lambda: formats(cluster) == {6})
     sale.expect_agreement()
     early = web("POST", "/v1/events/gala/imports", venue(301), "early")
     assert early[0] == (400 if old_format == 3 else 200), early
@@ -262,13 +289,20 @@ def upgrade_while_it_sells(old_format):
         again = web(*call)[1]
         assert answer.items() <= again.items(), (answer, again)
     orders = cluster("event", "export", "gala", "--json").stdout.splitlines()
-    assert len(orders) == len(sale.calls) // 2 + 1
+    made = [call[1].rpartition("/")[2] for call, _ in sale.calls]
+    assert len(orders) == made.count("purchase") + 1
+    refunds = [json.loads(order)["refunded"]["total"] for order in orders]
+    assert len(refunds) - refunds.count(0) == made.count("refund")
     print(sum(report["answered"] for report in sale.rounds) + len(sale.calls), "requests,",
-          sum(len(report["moves"]) for report in sale.rounds), "moves, longest silence",
-          max(report["longest_silence_ms"] for report in sale.rounds), "ms")
+          sum(len(report["moves"]) for report in sale.rounds), "moves,", sale.archived,
+          "archived, longest silence", max(report["longest_silence_ms"] for report in sale.rounds), "ms")
 
 
 def test_it_is_upgraded_while_it_sells():
+    upgrade_while_it_sells(5)
+
+
+def test_it_is_upgraded_while_it_sells_in_format_4():
     upgrade_while_it_sells(4)
 
 
@@ -284,7 +318,7 @@ def test_its_own_switch_leaves_upgraded_replicas_the_way_back():
     cluster.start_all()
     cluster("hand-over", "--group", 0, "--to", 1)
     cluster("upgrade", "finish", program=OLD)
-    eventually(lambda: formats(cluster) == {4}, "format 4")
+    eventually(lambda: formats(cluster) == {5}, "format 5")
     cluster.stop()
     for replica in range(3):
         cluster.start(0, replica, program=OLD)

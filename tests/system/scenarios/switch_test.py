@@ -11,7 +11,7 @@ from previous_release_test import LONG_GAP_S, WORKLOAD
 from rig import Cluster, addresses, drop, ip_of, settings, tessera
 from scenario import PATIENCE_S, eventually
 
-NEW = 5
+NEW = 6
 
 
 def just_upgraded(groups, old):
@@ -47,7 +47,7 @@ def restored(backup, groups, site):
     return cluster
 
 
-def test_it_switches_no_group_while_a_member_is_down_and_may_be_repeated(old=4):
+def test_it_switches_no_group_while_a_member_is_down_and_may_be_repeated(old=5):
     cluster = just_upgraded(2, old)
     cluster.stop((1, 2))
     expect_formats(cluster, old, old)
@@ -70,7 +70,7 @@ def test_it_switches_no_group_while_a_member_is_down_and_may_be_repeated(old=4):
     assert cluster.json("status")["upgrade"] == []
 
 
-def test_new_groups_and_backups_keep_to_the_clusters_format(old=4):
+def test_new_groups_and_backups_keep_to_the_clusters_format(old=5):
     cluster = just_upgraded(1, old)
     add_group(cluster)
     expect_formats(cluster, old, old)
@@ -92,7 +92,7 @@ def test_new_groups_and_backups_keep_to_the_clusters_format(old=4):
         assert len(copy("event", "export", "show-0", "--json").stdout.splitlines()) == 2
 
 
-def test_a_cluster_that_is_half_switched_sells_and_is_backed_up_but_moves_wait(old=4):
+def test_a_cluster_that_is_half_switched_sells_and_is_backed_up_but_moves_wait(old=5):
     cluster = just_upgraded(2, old)
     # The operator hears this follower, but its leader does not.
     unheard = (cluster.leader(1) + 1) % 3
@@ -118,6 +118,18 @@ def test_a_cluster_that_is_half_switched_sells_and_is_backed_up_but_moves_wait(o
         for source, target in ((0, 1), (1, 0)):
             one("event", "move", f"show-{source}", "--to", target)
             assert len(one("event", "export", f"show-{source}", "--json").stdout.splitlines()) == 2
+
+
+def test_format_4_switches_no_group_while_a_member_is_down():
+    test_it_switches_no_group_while_a_member_is_down_and_may_be_repeated(4)
+
+
+def test_format_4_is_kept_by_new_groups_and_backups():
+    test_new_groups_and_backups_keep_to_the_clusters_format(4)
+
+
+def test_format_4_sells_and_is_backed_up_beside_groups_that_have_switched():
+    test_a_cluster_that_is_half_switched_sells_and_is_backed_up_but_moves_wait(4)
 
 
 def test_format_3_switches_no_group_while_a_member_is_down():

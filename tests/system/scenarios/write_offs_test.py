@@ -3,8 +3,9 @@
 import shutil
 
 from groups_test import deaf_file, states
+from leftovers import resume
 from previous_release_test import NEW, OLD, main
-from rig import Cluster, addresses, drop, ip_of
+from rig import Cluster
 from scenario import PATIENCE_S, eventually, known_issue, promise, within
 
 
@@ -16,23 +17,11 @@ def forget(cluster, group):
 
 
 def test_a_group_that_was_added_during_the_switch_and_has_sold_needs_accept_loss():
-    cluster = Cluster.up(flags=("--log-format", 3), balance="off")
-    leader = cluster.leader()
-    # The operator hears this follower, but its leader does not. So the switch begins, and waits.
-    drop(f"ip saddr {ip_of(0, (leader + 1) % 3)} ip daddr 127.1.0.0/24")
-    finishing = cluster.spawn("finish", "upgrade", "finish", "--config", cluster.file)
-    eventually(lambda: "files are now in format" in cluster.log(0, leader), "the pledge")
-    finishing.kill()
-    cluster("add-group", addresses(1, 1))
-    drop()
-    deaf = cluster.folder / "deaf.toml"
-    deaf.write_text(cluster.file.read_text().replace("127.1.0.", "127.1.9."))
-    cluster.start(1, 0, file=deaf, program=OLD)  # This release would sell nothing.
-    eventually(lambda: [group["format"] > 3 for group in cluster.json("status", check=False)[
-        "groups"]] == [True, False], "group 0 to switch alone")
-    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
-    cluster.sell("gala", 1)
-    cluster.stop((1, 0))
+    cluster, facts = resume("added_during_the_switch")
+    event = facts["event"]
+    for replica in range(3):
+        cluster.start(0, replica)
+    cluster.leader()
     forget(cluster, 1)
 
     done = cluster("group", "retire", 1, check=False)
@@ -59,29 +48,29 @@ def finish_the_upgrade_beside_a_waiting_group(log_format):
 
 
 def test_a_waiting_group_can_be_written_off_after_the_switch():
+    finish_the_upgrade_beside_a_waiting_group(5)
+
+
+def test_a_waiting_group_can_be_written_off_after_the_switch_from_format_4():
     finish_the_upgrade_beside_a_waiting_group(4)
 
 
 def test_a_waiting_group_can_be_written_off_after_a_repeat_of_the_switch():
-    finish_the_upgrade_beside_a_waiting_group(5)
+    finish_the_upgrade_beside_a_waiting_group(6)
 
 
-def enrol_a_waiting_group():
-    """The previous release does, and runs both groups. Then group 0 is upgraded."""
-    cluster = Cluster.init(groups=2, replicas=1, flags=("--log-format", 4))
-    cluster.start(0, 0, program=OLD)
-    cluster.start(1, 0, file=deaf_file(cluster), program=OLD)
-    eventually(lambda: states(cluster) == ["open", "waiting"], "the groups")
-    cluster("upgrade", "finish", program=OLD)
-    cluster.stop((0, 0))
+def enrol_a_waiting_group(story="enrolled", state="waiting"):
+    """Release 0.3.0 did. Group 0 now runs this release, and group 1 the previous one."""
+    cluster, _ = resume(story)
     cluster.start(0, 0)
-    eventually(lambda: states(cluster) == ["open", "waiting"], "group 0")
+    cluster.start(1, 0, file=deaf_file(cluster), program=OLD)
+    eventually(lambda: states(cluster) == ["open", state], "the groups")
     return cluster
 
 
-def test_a_waiting_group_that_the_previous_release_enrolled_is_written_off_after_the_switch():
+def test_a_waiting_group_that_an_earlier_release_enrolled_is_written_off_after_the_switch():
     cluster = enrol_a_waiting_group()
-    listed = shutil.copy(cluster.file, cluster.folder / "listed.toml")
+    listed = cluster.folder / "listed.toml"
     done = cluster("group", "retire", 1, check=False)
     promise(done.returncode == 1 and "upgrade finish" in done.stderr, done)
     cluster.stop((1, 0))
@@ -99,7 +88,7 @@ def test_a_waiting_group_that_the_previous_release_enrolled_is_written_off_after
 
 def test_so_is_one_whose_machines_are_gone():
     cluster = enrol_a_waiting_group()
-    listed = shutil.copy(cluster.file, cluster.folder / "listed.toml")
+    listed = cluster.folder / "listed.toml"
     cluster.stop((1, 0))
     forget(cluster, 1)
     done = cluster("group", "retire", 1, check=False)
@@ -144,19 +133,14 @@ def test_so_is_one_that_is_gone_after_such_a_try():
     promise(done.returncode == 0, done)
 
 
-def switched_by_the_previous_release_while_cut_off():
-    """Group 2 then looks like one that waits, but would take events and sell them."""
-    cluster = Cluster.init(groups=3, replicas=1, flags=("--log-format", 3), balance="off")
-    for group in range(3):
-        cluster.start(group, 0, file=deaf_file(cluster) if group == 2 else None, program=OLD)
-    eventually(lambda: states(cluster) == ["open"] * 3, "the groups")
-    cluster("upgrade", "finish", program=OLD)
-    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
-    listed = shutil.copy(cluster.file, cluster.folder / "listed.toml")
-    cluster.stop((0, 0), (1, 0))
+def switched_while_cut_off():
+    """Group 2 looks like one that waits, but would take events and sell them."""
+    cluster, _ = resume("switched_while_deaf")
+    listed = cluster.folder / "listed.toml"
     for group in range(2):
         cluster.start(group, 0, file=listed)
-    eventually(lambda: states(cluster) == ["open"] * 3, "their upgrade")
+    cluster.start(2, 0, file=deaf_file(cluster), program=OLD)
+    eventually(lambda: states(cluster) == ["open"] * 3, "the groups")
     return cluster, listed
 
 
@@ -168,7 +152,7 @@ def switch_and_write_off_without_it(cluster):
 
 
 def test_one_that_only_looks_the_same_gets_no_event_after_its_write_off():
-    cluster, listed = switched_by_the_previous_release_while_cut_off()
+    cluster, listed = switched_while_cut_off()
     done = switch_and_write_off_without_it(cluster)
     promise(done.returncode == 0, done)
     cluster.stop((2, 0))
@@ -184,7 +168,7 @@ def test_one_that_only_looks_the_same_gets_no_event_after_its_write_off():
 
 
 def test_one_that_only_looks_the_same_retires_by_itself_if_it_reaches_group_0():
-    cluster, listed = switched_by_the_previous_release_while_cut_off()
+    cluster, listed = switched_while_cut_off()
     done = switch_and_write_off_without_it(cluster)
     assert done.returncode == 0, done
     cluster.stop((2, 0))
@@ -195,8 +179,8 @@ def test_one_that_only_looks_the_same_retires_by_itself_if_it_reaches_group_0():
     promise(done.returncode == 0, done)
 
 
-def test_under_the_previous_release_it_gets_no_event_and_backup_says_how_to_retire_it():
-    cluster, listed = switched_by_the_previous_release_while_cut_off()
+def test_under_the_previous_release_it_gets_no_event_and_retires_by_itself_too():
+    cluster, listed = switched_while_cut_off()
     done = switch_and_write_off_without_it(cluster)
     assert done.returncode == 0, done
     cluster.stop((2, 0))
@@ -208,14 +192,13 @@ def test_under_the_previous_release_it_gets_no_event_and_backup_says_how_to_reti
             done = cluster("event", *words, flag, 2, file=listed, program=program, check=False)
             promise(done.returncode == 2, done)
     promise(cluster.json("event", "where", "gala")["group"] == 1, "the event has moved there")
-    done = cluster("backup", "saved", check=False)
-    promise(done.returncode == 1 and "then run: tessera group retire 2." in done.stderr, done)
-    cluster("group", "retire", 2, file=shutil.copy(listed, cluster.folder / "operator.toml"))
+    promise(within(PATIENCE_S, lambda: [group["state"] for group in cluster.json(
+        "status", file=listed, check=False)["groups"]][2:] == ["retired"]), "it stays open")
     cluster("backup", "saved")
 
 
 def test_one_that_only_looks_the_same_is_not_written_off_with_an_event():
-    cluster, _ = switched_by_the_previous_release_while_cut_off()
+    cluster, _ = switched_while_cut_off()
     cluster("event", "move", "gala", "--to", 2)
     done = switch_and_write_off_without_it(cluster)
     promise(done.returncode == 1 and "may have events" in done.stderr, done)
@@ -235,11 +218,7 @@ def test_an_empty_group_that_was_switched_while_cut_off_is_not_written_off():
 
 
 def test_a_waiting_group_that_has_closed_is_written_off():
-    """The previous release begins to retire it, which cannot end without group 0."""
-    cluster = enrol_a_waiting_group()
-    retiring = cluster.spawn("retire", "group", "retire", 1, "--config", cluster.file, program=OLD)
-    eventually(lambda: states(cluster) == ["open", "closed"], "the group to close")
-    retiring.kill()
+    cluster = enrol_a_waiting_group("enrolled_and_closed", "closed")
     cluster.stop((1, 0))
     cluster.start(1, 0, file=deaf_file(cluster))
     eventually(lambda: states(cluster) == ["open", "closed"], "its upgrade")

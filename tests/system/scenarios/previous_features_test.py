@@ -1,0 +1,150 @@
+"""What format 6 adds, as the real previous release meets it before the switch and after it.
+
+That release is found as in previous_release_test.py.
+"""
+
+import signal
+from functools import partial
+from typing import Any
+
+from new_requests import expect_refusals, new_writes, send_new_writes
+from previous_release_test import NEW, OLD, main
+from rig import Cluster, Web, addresses, settings, tessera
+from scenario import promise
+
+GALA = "/v1/events/gala"
+
+
+def seats(*numbers: int) -> dict[str, Any]:
+    return {"seats": [{"section": "S1", "row": "1", "seat": str(seat)} for seat in numbers]}
+
+
+def done(web: Web, path: str, body: dict[str, Any], key: str | None = None) -> dict[str, Any]:
+    status, answer = web("POST", path, body, key)
+    assert status in (200, 201), (path, status, answer)
+    return dict(answer)
+
+
+def sell(web: Web, event: str, buyer: int, *numbers: int) -> str:
+    held = done(web, f"{event}/holds", {"buyer": str(buyer)} | seats(*numbers))
+    return str(done(web, f"{event}/holds/{held['hold']}/purchase", {})["order"])
+
+
+def run_it_with(cluster: Cluster, program: Any) -> None:
+    cluster.stop((0, 0), how=signal.SIGTERM)
+    cluster.start(0, 0, program=program)
+    cluster.wait_ready()
+
+
+def one_old_replica() -> tuple[Cluster, Web, str]:
+    """With today's gateway, and the ID of an event whose first order has two seats."""
+    tessera("init", "cluster", "--group", addresses(0, 1), *settings(), program=OLD)
+    cluster = Cluster()
+    cluster.start(0, 0, program=OLD)
+    cluster.wait_ready()
+    event = cluster.json("event", "create", "gala", "--grid", "1x1x9", program=OLD)["event"]
+    web = cluster.gateway()
+    sell(web, GALA, 1, 1, 2)
+    return cluster, web, event
+
+
+def test_both_releases_refuse_every_new_request_alike_until_the_switch() -> None:
+    cluster, web, event = one_old_replica()
+    send = partial(send_new_writes, web, event)
+
+    def unstamped(answers: list[tuple[int, Any]]) -> list[tuple[int, Any]]:
+        return [(status, answer | {"position": 0, "time": 0}) for status, answer in answers]
+
+    order = web("GET", f"{GALA}/orders/ord_1")
+    first = {}
+    for period, program in (("old", OLD), ("new", NEW)):
+        run_it_with(cluster, program)
+        first[period] = expect_refusals(web, event, period)
+    promise(unstamped(first["old"]) == unstamped(first["new"]), first)
+
+    cluster("backup", "saved")  # So the previous release reads today's checkpoint, not the log.
+    for program in (OLD, NEW):
+        run_it_with(cluster, program)
+        promise({period: send(period) for period in first} == first, "a retry has another answer")
+    cluster("upgrade", "finish")
+    promise({period: send(period) for period in first} == first, "the switch changed an answer")
+    promise(unstamped([web("GET", f"{GALA}/orders/ord_1")]) == unstamped([order]), "it changed")
+    for call, (_, answer) in zip(new_writes(event), send("switched"), strict=True):
+        promise("outcome" not in answer, ("it is still refused", call, answer))
+
+
+def test_it_reads_the_refunds_and_archives_that_this_release_has_stored() -> None:
+    cluster, web, _ = one_old_replica()
+    run_it_with(cluster, NEW)
+    sell(web, GALA, 2, 3, 4)
+    done(web, f"{GALA}/orders/ord_1/refund", seats(1))
+    done(web, f"{GALA}/orders/ord_2/refund", seats(3, 4))
+    holds = [web("POST", f"{GALA}/holds", {"buyer": "3"} | seats(5), f"random-{number}")
+             for number in range(200)]
+    cluster("event", "create", "play", "--grid", "1x1x9")
+    sell(web, "/v1/events/play", 1, 1)
+    cluster("event", "archive", "play", "--yes", "--force")
+    export = cluster("event", "export", "gala", "--json", program=OLD)
+
+    cluster("backup", "saved")
+    tessera("verify-backup", "saved", program=OLD)
+    run_it_with(cluster, OLD)
+    again = cluster("event", "export", "gala", "--json", program=OLD)
+    promise((again.stdout, again.stderr) == (export.stdout, export.stderr), (export, again))
+    promise(holds == [web("POST", f"{GALA}/holds", {"buyer": "3"} | seats(5), f"random-{number}")
+                      for number in range(200)], "a key has another answer")
+    assert [one["rejoins"] for one in cluster.status()] == [0]
+
+
+def has_all_of(new: Any, old: Any) -> bool:
+    if isinstance(old, dict) and isinstance(new, dict):
+        return all(name in ("position", "time") or has_all_of(new.get(name), value)
+                   for name, value in old.items())
+    if isinstance(old, list) and isinstance(new, list):
+        return len(old) == len(new) and all(map(has_all_of, new, old))
+    return bool(new == old)
+
+
+def test_its_gateway_tells_the_truth_or_fails_on_what_it_cannot_read() -> None:
+    cluster, new, event = one_old_replica()
+    old = cluster.gateway("--call-timeout-ms", 5000, port=8081, program=OLD)
+    run_it_with(cluster, NEW)
+    cluster("upgrade", "finish")
+
+    cluster("change", "gala", "ord_1", "--to", 2, "--pass-on", "S1", 1, 2)
+    cluster("series", "create", "tour", "--max-per-buyer", 3)
+    for name in ("oslo", "rome"):
+        cluster("event", "create", name, "--series", "tour", "--grid", "1x1x9")
+    bought, live = (done(new, "/v1/events/tour/packages", {"buyer": str(buyer), "parts": [
+        {"event": name} | seats(buyer) for name in ("oslo", "rome")]})["hold"] for buyer in (1, 2))
+    done(new, f"/v1/events/tour/holds/{bought}/purchase", {})
+    called_off = cluster.json("event", "create", "play", "--grid", "1x1x9")["event"]
+    sell(new, "/v1/events/play", 1, 1)
+    cluster("event", "cancel", called_off, "--yes")
+
+    paths = [f"/v1/events/{name}{rest}" for name in ("gala", "tour", "oslo", "play")
+             for rest in ("", "/seat-map", "/changes?after=0", "/orders", "/orders/ord_1",
+                          "/orders/ord_2", "/buyers/1", "/buyers/2")]
+    for path in (*paths, f"/v1/events/tour/holds/{bought}", f"/v1/events/tour/holds/{live}"):
+        (status, answer), truth = old("GET", path), new("GET", path)
+        promise(status >= 500 or status == truth[0] and has_all_of(truth[1], answer),
+                (path, status, answer, truth))
+
+    for number, (path, body) in enumerate((
+            (f"/v1/events/tour/holds/{live}/extend", {"for_ms": 1_000_000}),
+            (f"/v1/events/tour/holds/{live}/purchase", {}),
+            ("/v1/events/tour/orders/ord_1/refund", {}),
+            ("/v1/events/oslo/holds", {"buyer": "2"} | seats(7, 8)),
+            ("/v1/events/play/holds", {"buyer": "2"} | seats(2)),
+            (f"{GALA}/orders/ord_1/refund", seats(2)),
+            (f"{GALA}/orders/ord_2/refund", seats(2)))):
+        status, answer = old("POST", path, body, f"key-{number}")
+        truth = new("POST", path, body, f"key-{number}")
+        promise(answer.get("outcome") == "unknown"
+                or answer.get("outcome") == truth[1].get("outcome") == "not_done"
+                or status == truth[0] and has_all_of(truth[1], answer), (path, answer, truth))
+    sell(old, f"/v1/events/{event}", 4, 9)
+
+
+if __name__ == "__main__":
+    main()
