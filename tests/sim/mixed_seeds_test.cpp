@@ -42,24 +42,27 @@ TEST(MixedSeeds, PassWithSpillsOnNarrowLinks) {
 // A volume returned to a host that had kept its proof from before the switch, and split the group.
 TEST(MixedSeeds, OneThatFailedInAnUpgradePasses) {
   for (const bool host_changes : {false, true}) {
-    for (const bool from_format_3 : {false, true}) {
+    for (const uint8_t format : {3, 4, 5}) {
       expect_mix_to_pass(5060, 5060,
                          {.rollbacks = true,
                           .upgrade = true,
                           .host_changes = host_changes,
-                          .from_format_3 = from_format_3});
+                          .from_format = format});
     }
   }
 }
 
-TEST(MixedSeeds, EvenOnesPassWithAnUpgradeFromFormat3) {
+void expect_even_ones_to_pass_from(uint8_t format) {
   for (uint64_t seed = 2; seed <= 40; seed += 2) {
     expect_mix_to_pass(
         seed, seed,
-        {.rollbacks = true, .upgrade = true, .host_changes = true, .from_format_3 = true});
-    expect_mix_to_pass(seed, seed, {.upgrade = true, .spills = true, .from_format_3 = true});
+        {.rollbacks = true, .upgrade = true, .host_changes = true, .from_format = format});
+    expect_mix_to_pass(seed, seed, {.upgrade = true, .spills = true, .from_format = format});
   }
 }
+
+TEST(MixedSeeds, EvenOnesPassWithAnUpgradeFromFormat3) { expect_even_ones_to_pass_from(3); }
+TEST(MixedSeeds, EvenOnesPassWithAnUpgradeFromFormat4) { expect_even_ones_to_pass_from(4); }
 
 // One disk was damaged, another went back to an earlier incarnation, and a third machine rebooted.
 TEST(MixedSeeds, ThoseThatWaitedForAVouchPass) {

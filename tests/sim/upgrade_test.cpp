@@ -10,7 +10,8 @@ class Upgrade : public Scenario {
   static uint8_t first_format() {
     const std::string_view suite =
         testing::UnitTest::GetInstance()->current_test_info()->test_suite_name();
-    return suite.find("FromFormat3") != std::string_view::npos ? kOldestFormat : kPreviousFormat;
+    if (suite.find("FromFormat3") != std::string_view::npos) return 3;
+    return suite.find("FromFormat4") != std::string_view::npos ? 4 : kPreviousFormat;
   }
   void SetUp() override {
     setup.format = first_format();
@@ -38,6 +39,7 @@ class Upgrade : public Scenario {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Upgrade, kScriptSeeds);
 INSTANTIATE_TEST_SUITE_P(SeedsFromFormat3, Upgrade, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(SeedsFromFormat4, Upgrade, kScriptSeeds);
 
 TEST_P(Upgrade, NeitherRestartsNorAWipedReplicaChangeTheFormat) {
   for (const uint8_t format : {first_format(), kLogFormat}) {
@@ -139,7 +141,10 @@ TEST(UpgradeSeeds, PassWithMixedReleases) {
 
 TEST(UpgradeSeeds, PassThoughTheSwitchIsAskedForBeforeTheFirstEntry) {
   for (const uint64_t seed : {795, 1202, 1386}) {
-    EXPECT_EQ(run_seed(seed, 0, {.upgrade = true}).violation, std::nullopt) << "seed " << seed;
+    for (const uint8_t format : {3, 4, 5}) {
+      EXPECT_EQ(run_seed(seed, 0, {.upgrade = true, .from_format = format}).violation, std::nullopt)
+          << "seed " << seed << " from format " << int{format};
+    }
   }
 }
 
@@ -149,18 +154,23 @@ TEST(UpgradeSeeds, PassWhileEventsMove) {
   }
 }
 
-// The odd seeds of the tests above begin there anyway.
-TEST(UpgradeSeeds, EvenOnesPassFromFormat3) {
+// The even seeds of the tests above begin in the previous release's format, and the odd ones in 3.
+class EvenUpgradeSeeds : public testing::TestWithParam<int> {
+ protected:
+  uint8_t format_ = GetParam();
+};
+INSTANTIATE_TEST_SUITE_P(FromFormat, EvenUpgradeSeeds, testing::Values(3, 4));
+
+TEST_P(EvenUpgradeSeeds, Pass) {
   for (uint64_t seed = 2; seed <= 60; seed += 2) {
-    const Hardship hardship{.rollbacks = seed % 4 == 0, .upgrade = true, .from_format_3 = true};
+    const Hardship hardship{.rollbacks = seed % 4 == 0, .upgrade = true, .from_format = format_};
     EXPECT_EQ(run_seed(seed, 0, hardship).violation, std::nullopt) << "seed " << seed;
   }
 }
 
-TEST(UpgradeSeeds, EvenOnesPassFromFormat3WhileEventsMove) {
+TEST_P(EvenUpgradeSeeds, PassWhileEventsMove) {
   for (uint64_t seed = 2; seed <= 40; seed += 2) {
-    EXPECT_EQ(run_move_seed(seed, 0, Plot::kUpgrade, /*from_format_3=*/true).violation,
-              std::nullopt)
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kUpgrade, format_).violation, std::nullopt)
         << "seed " << seed;
   }
 }

@@ -172,7 +172,7 @@ TEST_P(WrongClocks, TwoOfFourThatAreFarOffStopTheSaleAndEachSaysSo) {
 
 // An earlier format cannot log a doubt, so either pair may be the wrong one.
 TEST_P(WrongClocks, TwoOfFourThatAreSecondsOffStopTheSaleBeforeTheSwitchUntilOneIsSet) {
-  setup.format = kPreviousFormat;
+  setup.format = 4;
   start();
   cut_the_power(-2s);
   const Attempt& read = expect_no_answer_from({a, b, c, d});

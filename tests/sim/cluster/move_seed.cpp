@@ -465,9 +465,9 @@ class Story {
 
 }  // namespace
 
-Outcome run_move_seed(uint64_t seed, int verbosity, Plot plot, bool from_format_3) {
+Outcome run_move_seed(uint64_t seed, int verbosity, Plot plot, uint8_t from_format) {
   Random random(seed);
-  const uint8_t older = older_format(seed, from_format_3);
+  const uint8_t older = older_format(seed, from_format);
   try {
     return Story(random, verbosity, plot, plot == Plot::kUpgrade ? older : kLogFormat).play();
   } catch (const std::exception& error) {

@@ -27,6 +27,6 @@ enum class Plot : uint8_t {
 
 // Draws a cluster, a sale, moves, backups and faults from the seed, and checks all that happens.
 Outcome run_move_seed(uint64_t seed, int verbosity = 0, Plot plot = Plot::kBustle,
-                      bool from_format_3 = false);
+                      uint8_t from_format = 0);
 
 }  // namespace tessera::sim

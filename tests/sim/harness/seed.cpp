@@ -188,7 +188,7 @@ Outcome run_seed(uint64_t seed, int verbosity, const Hardship& hardship) {
     setup.settings.retained_bytes = 8 * kKiB;
     setup.settings.log_bytes = 16 * kMiB;  // A hollow replica cannot trim.
   }
-  if (hardship.upgrade) setup.format = older_format(seed, hardship.from_format_3);
+  if (hardship.upgrade) setup.format = older_format(seed, hardship.from_format);
   if (hardship.relays) setup.settings.bodies_per_s = 20;
   try {
     World world(setup, draw_workload(random, hardship.clocks));

@@ -28,14 +28,15 @@ struct Hardship {
   bool spills = false;        // Replicas have room to spill, and so need fewer snapshots.
   bool recordings =
       false;  // All of the first seconds' datagrams come again, after all have restarted.
-  bool from_format_3 = false;  // With `upgrade`, as older_format.
+  uint8_t from_format = 0;  // With `upgrade`, as older_format.
   // Files move to new hosts with a vouch. With `host_changes`, the old hosts start again too.
   bool vouched_moves = false;
 };
 
-// In which an upgrade begins. Even seeds take the previous release's, unless they are told not to.
-constexpr uint8_t older_format(uint64_t seed, bool from_format_3) {
-  return seed % 2 == 0 && !from_format_3 ? kPreviousFormat : kOldestFormat;
+// In which an upgrade begins. Unless one is asked for, even seeds take the previous release's.
+constexpr uint8_t older_format(uint64_t seed, uint8_t asked) {
+  if (asked != 0) return asked;
+  return seed % 2 == 0 ? kPreviousFormat : kOldestFormat;
 }
 
 // Draws settings, weather, load and faults from the seed, and checks all that happens.

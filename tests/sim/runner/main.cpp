@@ -27,7 +27,7 @@ struct Options {
   bool rollbacks = false;
   bool clocks = false;
   bool upgrade = false;
-  bool from_format_3 = false;
+  uint8_t from_format = 0;
   bool host_changes = false;
   bool vouched_moves = false;
   bool spills = false;
@@ -68,14 +68,14 @@ void work(const Options& options, Totals& totals) {
                           options.host_changes,
                           options.spills,
                           options.recordings,
-                          options.from_format_3,
+                          options.from_format,
                           options.vouched_moves};
   for (uint64_t offset = totals.taken++; offset < options.count; offset = totals.taken++) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
     reached_marks().clear();
     const Outcome outcome =
-        options.moves ? run_move_seed(seed, options.verbosity, options.plot, options.from_format_3)
+        options.moves ? run_move_seed(seed, options.verbosity, options.plot, options.from_format)
                       : run_seed(seed, options.verbosity, hardship);
 
     const std::lock_guard lock(totals.mutex);
@@ -127,7 +127,8 @@ int main(int argc, char** argv) {
       ->needs("--rollbacks");
   app.add_flag("--vouched-moves", options.vouched_moves, "Files go to new hosts, with a vouch");
   app.add_flag("--upgrade", options.upgrade, "Two releases are mixed, and the format is switched");
-  app.add_flag("--from-format-3", options.from_format_3, "Even seeds too, as the odd ones do")
+  app.add_option("--from-format", options.from_format, "Every seed begins in this one")
+      ->check(CLI::Range(unsigned{kOldestFormat}, unsigned{kPreviousFormat}))
       ->needs("--upgrade");
   app.add_flag("--recordings", options.recordings, "Recorded datagrams come again after restarts");
   app.add_flag("--clocks", options.clocks, "All clocks step, and whole groups are out for seconds");

@@ -37,6 +37,31 @@ TEST(PreviousRelease, HasTheFieldsThatFormat4Added) {
   }
 }
 
+TEST(PreviousRelease, HasTheFieldsThatFormat5Added) {
+  for (const Command& command : std::vector<Command>{
+           ListEvents{0, 1, true}, ReadManifest{.needs_origins = true},
+           AddSeats{.origin = {.is_read_otherwise = true}}, ReserveEvent{.found_open = true},
+           WriteOffGroup{.has_closed = true}, Archive{.listed = true}}) {
+    EXPECT_EQ(previous::first_format_with(encode(command)), 5) << name_of(command);
+  }
+}
+
+TEST(PreviousRelease, LacksAllThatFormat6Added) {
+  const OrderRef order{0, 1};
+  for (const Command& command : std::vector<Command>{
+           HoldSeats{.replaces = order}, HoldBest{.replaces = order},
+           HoldStanding{.replaces = order}, Refund{.channel = "c"},
+           ReadManifest{.even_archived = true}, Archive{.consumers = std::vector<Consumer>{}},
+           SetAside{.allow_empty = true}, ReserveEvent{.is_series = true},
+           ReserveEvent{.series = 1}, HoldPackage{}, ChangeOrder{}, CancelEvent{}, AddConsumer{},
+           DropConsumer{}, ListConsumers{}, ReadFeed{}, Acknowledge{}}) {
+    const Bytes bytes = encode(command);
+    EXPECT_EQ(previous::first_format_with(bytes), 6) << name_of(command);
+    EXPECT_FALSE(decode<Command>(previous::as_read({.command = bytes, .format = 5}).command))
+        << name_of(command);
+  }
+}
+
 TEST(PreviousRelease, ReadsOnlyTheTagOfACommandWithANewField) {
   const Bytes bytes = encode(Command{MoveStep{.format = kLogFormat}});
   const ByteView read = previous::as_read({.command = bytes, .format = 3}).command;
