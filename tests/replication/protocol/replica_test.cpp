@@ -80,6 +80,16 @@ TEST_F(LoneReplica, DoesNotCountVotesThatWereGivenToARival) {
   EXPECT_TRUE(replica.leads());
 }
 
+TEST_F(LoneReplica, IgnoresAPeerThatStatesNoReadiness) {
+  receive(1, only(0), 1, wire::TakeOver{});
+  receive(2, only(0), 2, wire::Status{.serial = 1});
+  receive(3, only(0), 2, wire::Status{.serial = 1, .readiness = Readiness::kReady});
+  for (const ReplicaId voter : {2, 3}) receive(voter, only(0), 2, wire::Vote{false, Term{2}});
+  EXPECT_FALSE(replica.leads());
+  receive(4, only(0), 2, wire::Vote{false, Term{2}});
+  EXPECT_TRUE(replica.leads());
+}
+
 TEST_F(LoneReplica, DoesNotTakeAnothersAcknowledgementsForItsOwn) {
   const wire::Append heartbeat{.incarnation = Incarnation::kFounder, .acknowledged = Index{4}};
   receive(1, only(2), 1, heartbeat);

@@ -52,20 +52,17 @@ def metrics_of(cluster):
             {name: float(value) for name, value in samples})
 
 
-def test_metrics_are_in_base_units():
-    names, values = metrics_of(Cluster.up(replicas=1))
+def test_metrics_are_in_base_units(*flags):
+    names, values = metrics_of(Cluster.up(replicas=1, flags=flags))
+    promise(len(set(names)) == len(names), names)
     short = [name for name in names if {"s", "ms", "us", "ns"} & set(name.split("_"))]
     promise(not short, short)
     promise(abs(values["clock_timestamp_seconds"] - time.time()) < 600, values)
     promise(0 < values["cpu_seconds_total"] < 600, values)
 
 
-def test_metrics_keep_their_old_names_too_until_the_switch():
-    names, values = metrics_of(Cluster.up(replicas=1, flags=("--log-format", 4)))
-    promise(len(set(names)) == len(names), names)
-    promise({"log_time_ahead_ms", "group_requests_per_s", "event_requests_per_s",
-             "event_requests_per_second"} <= set(names), names)
-    promise(values["clock_timestamp_seconds"] == values["clock_unix_ms"] / 1000, values)
+def test_so_are_they_before_the_switch():
+    test_metrics_are_in_base_units("--log-format", 4)
 
 
 scenario.main()

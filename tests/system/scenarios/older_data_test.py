@@ -5,6 +5,7 @@ To write the archive, run this file with `--record ARCHIVE`, and TESSERA_BIN set
 
 import json
 import os
+import select
 import socket
 import sys
 import tarfile
@@ -12,7 +13,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, addresses, ip_of, port_of, settings, tessera
-from scenario import PATIENCE_S, eventually, promise
+from scenario import eventually, promise
 
 ARCHIVE = Path(__file__).resolve().parent.parent / "old_data/releases/620845a-holds.tar.gz"
 SMALL = {"log_bytes": 16 << 20}
@@ -89,17 +90,15 @@ def test_a_hold_that_it_left_to_run_out_ends_only_once():
     promise(buy("seen")[1]["code"] == "expired", "a hold that was shown to have ended is back")
 
 
-def test_its_caller_is_told_of_another_version_and_not_served():
+def test_its_caller_is_not_served_and_the_replica_names_it():
     datagram = bytes.fromhex(unpack()["datagram"])
     cluster = start_the_killed_replica()
-    for _ in range(2):
-        with socket.socket(type=socket.SOCK_DGRAM) as caller:
-            caller.settimeout(PATIENCE_S)
+    with socket.socket(type=socket.SOCK_DGRAM) as caller:
+        for _ in ("before the switch", "after it"):
             caller.sendto(datagram, REPLICA)
-            answer = caller.recv(65536)
-        # It reports only a version that is not its own, and opens only a seal without a salt.
-        promise((datagram[0], answer[0], len(answer)) == (3, 4, 45), answer)
-        cluster("upgrade", "finish")
+            cluster("event", "list")  # So the replica has dealt with that datagram.
+            promise(not select.select([caller], [], [], 0)[0], "it was answered")
+            cluster("upgrade", "finish")
     eventually(lambda: "runs release 0.2.0" in cluster.log(0, 0), "the replica to name it")
 
 

@@ -62,12 +62,17 @@ def test_both_releases_refuse_every_new_request_alike_until_the_switch() -> None
         first[period] = expect_refusals(web, event, period)
     promise(unstamped(first["old"]) == unstamped(first["new"]), first)
 
+    def expect_the_first_answers() -> None:
+        for period, answers in first.items():
+            for call, answer, again in zip(new_writes(event), answers, send(period)):
+                promise(again == answer, ("a retry has another answer", call, answer, again))
+
     cluster("backup", "saved")  # So the previous release reads today's checkpoint, not the log.
     for program in (OLD, NEW):
         run_it_with(cluster, program)
-        promise({period: send(period) for period in first} == first, "a retry has another answer")
+        expect_the_first_answers()
     cluster("upgrade", "finish")
-    promise({period: send(period) for period in first} == first, "the switch changed an answer")
+    expect_the_first_answers()
     promise(unstamped([web("GET", f"{GALA}/orders/ord_1")]) == unstamped([order]), "it changed")
     for call, (_, answer) in zip(new_writes(event), send("switched"), strict=True):
         promise("outcome" not in answer, ("it is still refused", call, answer))

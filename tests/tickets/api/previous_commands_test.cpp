@@ -49,7 +49,7 @@ TEST(PreviousRelease, HasTheFieldsThatFormat5Added) {
 TEST(PreviousRelease, LacksAllThatFormat6Added) {
   const OrderRef order{0, 1};
   for (const Command& command : std::vector<Command>{
-           HoldSeats{.replaces = order}, HoldBest{.replaces = order},
+           HoldSeats{.seats = {{0, 1}}, .replaces = order}, HoldBest{.replaces = order},
            HoldStanding{.replaces = order}, Refund{.channel = "c"},
            ReadManifest{.even_archived = true}, Archive{.consumers = std::vector<Consumer>{}},
            SetAside{.allow_empty = true}, ReserveEvent{.is_series = true},

@@ -83,8 +83,8 @@ struct Status {
   std::string file_problem;             // Why it has not taken its cluster file as that now stands.
   api::GroupLoad load;
   SetAside set_aside = SetAside::kNone;
-  std::string damage;        // To its state. It rejoins once the others are all ready.
-  uint16_t replica_key = 0;  // Its config::tag_of, or 0 if it does not say.
+  std::string damage;           // To its state. It rejoins once the others are all ready.
+  uint16_t replica_key = 0;     // Its config::tag_of, or 0 if it does not say.
   bool keeps_no_proof = false;  // So each of its starts waits for witnesses.
   Sales sales;
   std::vector<KeyStatus> keys;  // In the order of config::kSealingKeys.
@@ -216,7 +216,7 @@ struct DeleteFiles {
 struct Pledge {
   using Growable = void;
   using Answer = Done;
-  uint8_t format = 4;  // Release 0.3.0 sends none, and means this.
+  uint8_t format = 0;
 };
 
 // For the metrics: a verified backup has all that was confirmed before this time.

@@ -52,7 +52,6 @@ Endpoint::Endpoint(const Keyring& keyring, const EndpointOptions& options)
       keys_(keyring.keys),
       key_use_(keys_),
       sealer_(keyring),
-      next_version_(keyring, 0, kWireVersion + 1),
       opener_(keyring, options.accepts, options.only_group),
       outbox_(socket_, sources_),
       loss_(options.loss),
@@ -123,7 +122,6 @@ void Endpoint::set_keys(const config::Keys& keys) {
   keys_ = keys;
   key_use_.set_keys(keys);
   sealer_.set_keys(keys);
-  next_version_.set_keys(keys);
   opener_.set_keys(keys);
 }
 
@@ -225,7 +223,8 @@ void Endpoint::on_stranger(const Opened& opened) {
   ++(stranger.retired ? received_.rejected : received_.other_version);
   if (stranger.retired && is_callers(opposite_of(datagram.key))) return;
   if (on_stranger_) on_stranger_(stranger);
-  if (!is_callers(datagram.key) || now() < notice_due_) return;
+  const bool reads_notices = opened.version != kWireVersion || stranger.retired;
+  if (!is_callers(datagram.key) || !reads_notices || now() < notice_due_) return;
   notice_due_ = now() + kNoticeGap;
   flush();
   // Without a salt, which not every release opens.
@@ -233,8 +232,7 @@ void Endpoint::on_stranger(const Opened& opened) {
                      opened.secret};
   Draft::write(encode(kNoticeTag), {}, outbox_.compose(notice.size()));
   outbox_.address_to(datagram.from);
-  const bool is_old = opened.version == kWireVersion && !stranger.retired;
-  (is_old ? next_version_ : sealer_).seal({&notice, 1}, outbox_.composed());
+  sealer_.seal({&notice, 1}, outbox_.composed());
   outbox_.flush();
 }
 

@@ -89,7 +89,6 @@ class Endpoint {
   config::Keys keys_;
   KeyUse key_use_;
   Sealer sealer_;
-  Sealer next_version_;  // Release 0.2.0 reports no notice of its own version.
   Opener opener_;
   Sources sources_;
   Salting salting_;

@@ -19,9 +19,6 @@ constexpr Duration kStuckAfter = 10s;
 constexpr size_t kMaxConnections = 64;
 // Each is a time series for whoever collects them.
 constexpr size_t kEventsInMetrics = 10;
-// Until its group switches to this, a replica also gives its metrics under the names of release
-// 0.3.0, so that one set of alerts covers both releases during an upgrade.
-constexpr uint8_t kBaseUnitsFormat = 5;
 
 // Prometheus wants times in seconds, and units spelt out.
 struct Unit {
@@ -86,14 +83,11 @@ class Monitor final : public http::Handler {
     if (posting) {
       const bool leads = posting->status.report.role == Role::kLeader;
       text += metric({"is_leader", "It leads its group", leads});
-      const bool old_names = posting->status.report.format < kBaseUnitsFormat;
       for (const admin::Figure& figure : admin::figures_of(posting->status)) {
         const std::string converted = in_base_unit(figure);
-        text += converted;
-        if (converted.empty() || old_names) text += metric(figure);
+        text += converted.empty() ? metric(figure) : converted;
       }
       text += hottest("tessera_event_requests_per_second", posting->status.load);
-      if (old_names) text += hottest("tessera_event_requests_per_s", posting->status.load);
       text += stage_metrics(posting->status.report.waits);
     }
     return {200, "text/plain; version=0.0.4; charset=utf-8", std::move(text)};

@@ -45,13 +45,7 @@ bool Roster::is_stray(const wire::PeerHeader& header, Run run, Address source) c
 }
 
 Readiness Roster::readiness(ReplicaId id) const {
-  if (!votes(id)) return Readiness::kNoVote;
-  const wire::Status& status = peers_[id].status;
-  if (status.readiness) return *status.readiness;
-  // Release 0.3.0 acknowledges nothing while it waits, and its probation ends as it catches up.
-  if (status.abstains) return Readiness::kWithheld;
-  const bool keeps_up = matched(id) > Index{} && lag(id) <= context_.settings.election_timeout;
-  return keeps_up && !status.lags() ? Readiness::kReady : Readiness::kMayVote;
+  return votes(id) ? peers_[id].status.readiness.value_or(Readiness::kMayVote) : Readiness::kNoVote;
 }
 
 bool Roster::outdated(const wire::PeerHeader& header, Run run, const wire::Status& status) const {

@@ -130,6 +130,7 @@ struct Replica::Parts {
     pledging = format;
     context.observer.pledge_wanted(format);
   }
+  bool is_too_old(ReplicaId peer, Run run, const wire::PeerMessage& message);
   void remind(const wire::PeerHeader& peer);
   void order();
   // Returns whether it has stopped.
@@ -161,6 +162,7 @@ struct Replica::Parts {
   StatusSender status_sender;
 
   std::array<Run, kMaxReplicas> last_runs{};  // All that it takes from its peers once silenced.
+  std::array<std::optional<Run>, kMaxReplicas> too_old_runs;
   bool fresh = false;
   bool missed_switch = false;
   bool silenced = false;
@@ -257,7 +259,7 @@ bool Replica::Parts::handle(const From& from, Message& message) {
   } else if constexpr (std::same_as<Message, wire::TailAsk>) {
     node.on_tail_ask(from.from, message);
   } else if constexpr (std::same_as<Message, wire::Split>) {
-    if (message.run.value_or(context.run) == context.run) context.split = message.index;
+    if (message.run == context.run) context.split = message.index;
   } else if constexpr (std::same_as<Message, wire::Copied>) {
     if (context.membership.votes(from.from, from.incarnation)) keeping.on_copied(message.extras);
   } else if constexpr (std::same_as<Message, wire::Foothold>) {
@@ -279,6 +281,17 @@ bool Replica::Parts::handle(const From& from, Message& message) {
   return true;
 }
 
+// Releases before the previous one state no readiness. To this replica, such a run is down.
+bool Replica::Parts::is_too_old(ReplicaId peer, Run run, const wire::PeerMessage& message) {
+  if (too_old_runs[peer] == run) return true;
+  const auto* status = std::get_if<wire::Status>(&message);
+  if (status == nullptr || status->readiness) return false;
+  too_old_runs[peer] = run;
+  context.observer.note("replica " + std::to_string(peer) +
+                        " runs a release that is too old to run beside this one, so it is ignored");
+  return true;
+}
+
 bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   wire::PeerHeader header;
   wire::PeerMessage message;
@@ -286,7 +299,7 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   if (!reader.get(header, message) || !contains(context.others(), header.from)) return false;
   if (!contains(header.to, context.id)) return false;
   last_runs[header.from] = datagram.run;
-  if (silenced) return true;
+  if (silenced || is_too_old(header.from, datagram.run, message)) return true;
   if (header.format >= wire::kStaysFormat && context.pledged < wire::kStaysFormat) {
     if (!std::exchange(missed_switch, true) && !fresh) node.on_missed_switch();
   }

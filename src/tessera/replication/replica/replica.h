@@ -64,7 +64,6 @@ struct Report {
   uint64_t clients = 0;  // How many the group has lately had.
   // It cannot prove its disk to be its newest, and takes no part until it hears more of these.
   ReplicaSet awaited = 0;
-  // The previous release reports none of these three.
   uint8_t format = kOldestFormat;  // Its group's, as of its commit.
   uint8_t pledged = kOldestFormat;
   uint8_t newest_format = kOldestFormat;  // That its program can run.

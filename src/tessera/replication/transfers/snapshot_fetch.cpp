@@ -30,7 +30,6 @@ SnapshotFetch::SnapshotFetch(peers::Context& context, const peers::Roster& roste
       source_(source),
       source_run_(roster[source].run),
       source_life_(roster[source].header.incarnation),
-      checked_(roster[source].status.checks_snapshots()),
       began_(context.now),
       round_(context.random()),
       on_trial_(!last_resort) {

@@ -52,7 +52,7 @@ class SnapshotFetch {
   ReplicaId source_;
   Run source_run_;
   Incarnation source_life_;
-  bool checked_;
+  bool checked_ = true;
   // A leader that stops hands over first, so its last chunks may come in the next term.
   bool source_has_led_ = false;
   Instant began_;

@@ -87,7 +87,7 @@ struct Tail {
 struct Split {
   using Growable = void;
   Index index{};
-  // The receiver's, so that a recording cannot stop a group that has been mended. Not from 0.3.0.
+  // The receiver's, so that a recording cannot stop a group that has been mended.
   std::optional<Run> run;
 };
 
@@ -143,7 +143,7 @@ struct Status {
   bool catching_up = false;
   bool draining = false;
   bool log_full = false;
-  bool abstains = false;  // All that release 0.3.0 says or reads of a readiness.
+  bool abstains = false;  // Its readiness is below kMayVote. Only older releases read it.
   bool open = true;       // It takes bodies from clients.
   // How long bodies now queue on their way in, and entries for their bodies and for apply.
   uint32_t intake_wait_us = 0;
@@ -171,7 +171,7 @@ struct Status {
   std::vector<EntryBodies> wanted;                      // Extras that still lack a majority.
   std::vector<BodyKey> offers;                          // Whole bodies that nobody has ordered.
   uint64_t last_era = 0;
-  std::optional<std::array<uint64_t, 3>> unused;  // Release 0.2.0 sends it.
+  std::optional<std::array<uint64_t, 3>> unused;
   std::optional<uint32_t> spilled;  // How many entries up to `base` it has on disk for its peers.
   // Never kNoVote, since the receiver's members decide that. Read it through Roster::readiness.
   std::optional<Readiness> readiness;
@@ -185,8 +185,6 @@ struct Status {
   [[nodiscard]] Index gives_after() const {
     return base - std::min<uint64_t>(spilled.value_or(0), number(base));
   }
-  // Release 0.2.0 neither spills, nor checks the files that it gives.
-  [[nodiscard]] bool checks_snapshots() const { return spilled.has_value(); }
   // Its log starts past its state, so it can acknowledge, keep and lead, but not apply or answer.
   [[nodiscard]] bool hollow() const { return applied < base; }
   [[nodiscard]] bool lags() const { return catching_up || hollow(); }
@@ -290,7 +288,7 @@ struct PeerHeader {
   // The seal does not name its receivers. Without this, a vote that reached the wrong replica
   // would count there.
   ReplicaSet to = 0;
-  // As in peers::Context. The previous release sends neither.
+  // As in peers::Context.
   uint8_t format = kOldestFormat;
   uint8_t pledged = kOldestFormat;
 };
