@@ -125,6 +125,23 @@ TEST(TicketService, ANewFieldIsStoredAsInvalidUntilTheSwitch) {
   EXPECT_EQ(status_of(node.send(addition(4, 4, kWholeVenue, kLogFormat))), Status::kOk);
 }
 
+// A creation's key belongs to its name, but the release of format 5 cannot read this one's.
+TEST(TicketService, ASeriesThatComesBeforeTheSwitchUsesUpItsKeyForEveryName) {
+  Node node;
+  const auto reserve = [&](const char* name, bool is_series, uint8_t format) {
+    Call call{api::kCatalogue,
+              {{7, 7}, 0},
+              api::ReserveEvent{.name = name, .digest = digest_of({}), .is_series = is_series}};
+    call.head.format = format;
+    return node.send(call);
+  };
+  const Answer early = reserve("tour", true, 5);
+  EXPECT_EQ(status_of(early), Status::kInvalid);
+  EXPECT_EQ(status_of(reserve("gala", false, 5)), Status::kIdReused);
+  EXPECT_EQ(status_of(reserve("tour", false, 5)), Status::kIdReused);
+  EXPECT_EQ(encode(reserve("tour", true, kLogFormat)), encode(early));
+}
+
 TEST(TicketService, AnOlderProgramsRetryOfAnAdditionGetsItsAnswer) {
   Node node;
   node.send(creation(1));

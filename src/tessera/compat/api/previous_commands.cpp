@@ -53,6 +53,7 @@ static_assert(kPreviousFormat == 5,
 }  // namespace
 
 bool lacks(ByteView command, uint8_t format) {
+  if (format >= kLogFormat) return false;
   const ByteView added = added_fields_in(format);
   const uint8_t tag = tag_of(command);
   return tag >= added.size() ||
@@ -61,7 +62,7 @@ bool lacks(ByteView command, uint8_t format) {
 
 uint8_t first_format_with(ByteView command) {
   uint8_t format = kOldestFormat;
-  while (format < kLogFormat && lacks(command, format)) ++format;
+  while (lacks(command, format)) ++format;
   return format > kOldestFormat ? format : 0;
 }
 

@@ -8,7 +8,7 @@
 
 namespace tessera::api::previous {
 
-// Of an encoded command: whether it, or a field that it uses, is newer than that earlier format.
+// Of an encoded command: whether it, or a field that it uses, is newer than that format.
 bool lacks(ByteView command, uint8_t format);
 // The format that a group must have switched to for that command, or 0 if any will do.
 uint8_t first_format_with(ByteView command);

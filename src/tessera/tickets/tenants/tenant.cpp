@@ -2,6 +2,7 @@
 
 #include "tessera/base/check.h"
 #include "tessera/base/hooks.h"
+#include "tessera/compat/api/previous_commands.h"
 #include "tessera/tickets/tenants/filing.h"
 #include "tessera/tickets/tenants/identity.h"
 
@@ -33,7 +34,9 @@ void Tenant::apply(const Request& request, Stamp stamp, AnswerSink& sink,
     sink.answer(stamp, bytes);
     return {};
   };
-  if (may_have_identity(request) || request.scope == api::kCatalogue) [[unlikely]] {
+  // A release that cannot read a command files it by its ID and its bytes, so this one must too.
+  if ((may_have_identity(request) || request.scope == api::kCatalogue) &&
+      !api::previous::lacks(request.command, request.format)) [[unlikely]] {
     const auto identity = may_have_identity(request) ? identity_of(request) : std::nullopt;
     const Filing filing(request, stamp, own.results_);
     own.results_.apply(filing.request, filing.stamp, sink, execute,
