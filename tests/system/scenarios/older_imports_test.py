@@ -82,6 +82,7 @@ def test_a_repeat_without_a_key_finds_its_event_though_the_file_is_now_refused()
 def test_its_event_takes_its_own_file_with_new_lines() -> None:
     cluster, web, facts = go_on_from("read_otherwise")
     own = ODD_OR_EVEN
+    add = ("event", "add-seats", "own", "--csv", "venue.csv", "--ignore", "Odd/Even")
     assert facts["own"][0] == 201, facts
     assert web(*creation("play", own))[0] == 400
     for label in "BC":
@@ -91,10 +92,10 @@ def test_its_event_takes_its_own_file_with_new_lines() -> None:
         promise(doubtful[0] == 400 and len(doubtful[1]["errors"]) == 1, doubtful)
         own += f"Stalls,{label},1,7,10,N\n"
         Path("venue.csv").write_text(own)
-        added = cluster("event", "add-seats", "own", "--csv", "venue.csv", check=False)
+        added = cluster(*add, check=False)
         promise(added.returncode == 0, added)
         cluster("upgrade", "finish")
-    rest = cluster.json("event", "add-seats", "own", "--csv", "venue.csv", "--dry-run")
+    rest = cluster.json(*add, "--dry-run")
     promise(rest["seats_already_there"] == 21, rest)
 
 
