@@ -10,7 +10,7 @@ from typing import Any
 from new_requests import expect_refusals, new_writes, send_new_writes
 from previous_release_test import NEW, OLD, main
 from rig import Cluster, Web, addresses, settings, tessera
-from scenario import promise
+from scenario import known_issue, promise
 
 GALA = "/v1/events/gala"
 
@@ -149,6 +149,17 @@ def test_its_gateway_tells_the_truth_or_fails_on_what_it_cannot_read() -> None:
                 or answer.get("outcome") == truth[1].get("outcome") == "not_done"
                 or status == truth[0] and has_all_of(truth[1], answer), (path, answer, truth))
     sell(old, f"/v1/events/{event}", 4, 9)
+
+
+@known_issue
+def test_its_archiving_waits_for_a_consumer_that_has_read_nothing() -> None:
+    cluster, _, _ = one_old_replica()
+    run_it_with(cluster, NEW)
+    cluster("upgrade", "finish")
+    cluster("feed", "add", "books")
+    archive = ("event", "archive", "gala", "--yes", "--force", "--json")
+    assert "feed_unread" in cluster(*archive, check=False).stdout
+    promise(cluster(*archive, program=OLD, check=False).returncode != 0, "the orders are gone")
 
 
 if __name__ == "__main__":

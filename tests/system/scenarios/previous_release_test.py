@@ -295,7 +295,8 @@ def upgrade_while_it_sells(old_format):
     assert len(refunds) - refunds.count(0) == made.count("refund")
     print(sum(report["answered"] for report in sale.rounds) + len(sale.calls), "requests,",
           sum(len(report["moves"]) for report in sale.rounds), "moves,", sale.archived,
-          "archived, longest silence", max(report["longest_silence_ms"] for report in sale.rounds), "ms")
+          "archived, longest silence",
+          max(report["longest_silence_ms"] for report in sale.rounds), "ms")
 
 
 def test_it_is_upgraded_while_it_sells():
