@@ -42,11 +42,13 @@ std::optional<http::Response> find_asset(std::string_view name) {
                            [](const Asset& asset) { return http::share(std::string(asset.text)); });
     return all;
   }();
+  // "no-store" keeps the page out of the browser's back/forward cache. A page that waits there
+  // keeps its own copy of the tab's storage, and would bring back an old sale or token with it.
   return http::Response{.content_type = type_of(found->name),
                         .headers = {{"Content-Security-Policy", std::string(kPolicy)},
                                     {"X-Content-Type-Options", "nosniff"},
                                     {"Referrer-Policy", "no-referrer"},
-                                    {"Cache-Control", "no-cache"}},
+                                    {"Cache-Control", "no-store"}},
                         .shared_rest = texts.at(found - kAssets.begin())};
 }
 

@@ -23,6 +23,10 @@ export class Problem extends Error {
   }
 }
 
+// The gateway answers but the ticket servers do not, so holds stand still. After any other failure
+// they may be running out.
+export const isOutage = (problem) => problem.body?.code === 'timed_out';
+
 export const sleep = (ms) => new Promise((done) => setTimeout(done, ms));
 
 // A browser has six connections to the gateway for all its tabs. So none keeps a stream open, and

@@ -1,5 +1,5 @@
 // Signs in, and keeps the chosen event's map, totals and activity live.
-import {get, inSight, kReplaced, session, sleep} from './api.js';
+import {get, inSight, isOutage, kReplaced, session, sleep} from './api.js';
 import {Basket} from './basket.js';
 import {watchCluster} from './cluster.js';
 import {EventMenu} from './event_menu.js';
@@ -29,7 +29,7 @@ const orders = new Orders();
 const search = new SeatSearch(map, basket);
 // By event. One that is out of sight still waits for its answer.
 const sales = new Map();
-const troubles = new Map();  // In words, for each repeated step that is failing.
+const troubles = new Map();  // The problem of each repeated step that is failing.
 let signedIn = new AbortController();
 let watching = null;
 
@@ -44,12 +44,14 @@ function showLink(text, good) {
   $('live').classList.toggle('good', good);
 }
 
-function noteTrouble(step, words) {
-  if (words) troubles.set(step, words);
+function noteTrouble(step, problem) {
+  if (problem) troubles.set(step, problem);
   else troubles.delete(step);
-  $('trouble').hidden = troubles.size === 0;
-  $('trouble').textContent = `${[...troubles.values()][0]} What you see may be out of date. The page keeps trying. ` +
-                             'A hold stands still while the ticket servers are down.';
+  const [first] = troubles.values();
+  $('trouble').hidden = !first;
+  if (!first) return;
+  $('trouble').textContent = `${first.message} What you see may be out of date. The page keeps trying. ` +
+      (isOutage(first) ? 'A hold stands still while the ticket servers are down.' : 'A hold can expire meanwhile.');
 }
 
 function showNote(text) {
@@ -74,7 +76,9 @@ function apply(batch) {
   }
   if (batch.length > 0) map.redraw();
   basket.followMap();
-  if (batch.some(({kind}) => kind === 'refunded')) basket.sale.checkOrder();
+  const refunded = batch.filter(({kind}) => kind === 'refunded').map(({order}) => order);
+  if (refunded.length > 0) basket.sale.checkOrder();
+  orders.noteRefunds(refunded);
   $('feed').prepend(...batch.slice(-kFeedLines).reverse().map(feedLine));
   while ($('feed').children.length > kFeedLines) $('feed').lastChild.remove();
 }
@@ -112,7 +116,7 @@ function showTotals({total, sale}) {
 // Runs `step` again and again, until the signal aborts. A step that lasts says
 // when it is working again, through its argument.
 async function repeat(step, pauseMs, signal) {
-  const working = () => noteTrouble(step, '');
+  const working = () => noteTrouble(step, null);
   signal.addEventListener('abort', working);
   for (; !signal.aborted; await sleep(pauseMs).then(inSight)) {
     try {
@@ -121,7 +125,7 @@ async function repeat(step, pauseMs, signal) {
     } catch (error) {
       if (signal.aborted) return;
       if (error.body?.code === 'event_archived') return showArchived();
-      noteTrouble(step, error.message);
+      noteTrouble(step, error);
     }
   }
 }

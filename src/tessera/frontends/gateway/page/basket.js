@@ -101,9 +101,11 @@ export class Basket {
 
   #showCountdown() {
     const {hold = null, pending = null, deadline = 0, heard = Date.now()} = this.sale?.state ?? {};
-    const unheard = this.sale?.unheard;
-    const left = Math.max(0, Math.ceil((deadline - (unheard ? heard : Date.now())) / 1000));
+    const {unheard = false, inOutage = false} = this.sale ?? {};
+    const left = Math.max(0, Math.ceil((deadline - (inOutage ? heard : Date.now())) / 1000));
     const clock = `${Math.floor(left / 60)}:${String(left % 60).padStart(2, '0')}`;
-    $('countdown').textContent = pending ? 'waiting for the answer' : hold ? `held for ${clock}${unheard ? ' at last look' : ''}` : '';
+    const inDoubt = left > 0 ? `held for at least ${clock}` : 'the hold may have expired';
+    const held = inOutage ? `held for ${clock} at last look` : unheard ? inDoubt : `held for ${clock}`;
+    $('countdown').textContent = pending ? 'waiting for the answer' : hold ? held : '';
   }
 }

@@ -11,9 +11,11 @@ const growth = (now, before, counter) => now.run && now.run === before?.run ? no
 function replicaRow(replica, share) {
   const bar = element('div', 'bar');
   bar.style.width = `${share * 100}%`;
-  const row = element('div', `replica ${replica.role}`, element('span', '', `${replica.replica} ${replica.role}`),
+  const isUnready = replica.ready === false;
+  const row = element('div', `replica ${isUnready ? 'down' : replica.role}`,
+                      element('span', '', `${replica.replica} ${isUnready ? 'not ready' : replica.role}`),
                       element('div', 'track', bar), element('b', '', `${Math.round(share * 100)}%`));
-  row.title = replica.address;
+  row.title = [replica.address, replica.problem].filter(Boolean).join(': ');
   return row;
 }
 

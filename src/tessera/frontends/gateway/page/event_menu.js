@@ -28,7 +28,7 @@ export class EventMenu {
   async read(signal) {
     const events = [];
     for (let page, after = 'evt_0'; (page = await get(`events?after=${after}`, signal)).next; after = page.next) {
-      events.push(...page.events);
+      events.push(...page.events.filter((event) => !event.is_series));  // Its dates have the seats.
     }
     this.#events = events;
     this.#show();

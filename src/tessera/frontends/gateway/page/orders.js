@@ -29,6 +29,7 @@ export class Orders {
   #recent = '';
   #searches = 0;
   #text = null;  // Of the search that is shown.
+  #found = [];   // The IDs of its orders.
   #waiting = false;
 
   constructor() {
@@ -42,6 +43,7 @@ export class Orders {
     if (sale !== this.#sale) {
       this.#searches++;
       this.#text = null;
+      this.#found = [];
       $('found').replaceChildren();
     }
     this.#sale = sale;
@@ -56,6 +58,11 @@ export class Orders {
     $('recent').replaceChildren(...recent.map((order) => button(() => this.#find(order), order)));
   }
 
+  // Takes the IDs of orders that have just had a refund.
+  noteRefunds(orders) {
+    if (orders.some((order) => this.#found.includes(order))) this.#find(this.#text);
+  }
+
   async #find(text) {
     const sale = this.#sale;
     this.#text = text;
@@ -65,6 +72,7 @@ export class Orders {
     let lines;
     try {
       const {orders, buyer} = await search(sale.path, text);
+      if (turn === this.#searches) this.#found = orders.map(({order}) => order);
       lines = [...buyer.holds.slice(0, kMostShown).map((hold) => this.#holdLine(sale, hold, buyer.time, text)),
                ...orders.map((order) => this.#orderLine(sale, order))];
       if (Math.max(buyer.orders.length, buyer.holds.length) > kMostShown) lines.push(note(`Only the newest ${kMostShown} are shown.`));
@@ -81,6 +89,7 @@ export class Orders {
                    element('b', '', [order.order, order.reference, money(order.total, sale.decimals)].filter(Boolean).join(' · ')),
                    element('time', '', new Date(order.purchased_at).toLocaleString('en-GB')),
                    element('p', '', namesOf(order)),
+                   order.passed ? element('p', 'bad', `Passed on: ${namesOf(order.passed)}`) : '',
                    refunded && element('p', 'bad', `Refunded ${money(order.refunded.total, sale.decimals)}: ${refunded}`));
   }
 

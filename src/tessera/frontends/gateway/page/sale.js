@@ -1,6 +1,6 @@
 // One event's sale in this tab: what is picked, held and bought. It is saved at each step, so a
 // reload loses nothing, not even a request whose answer has not come.
-import {buyerOf, get, post, randomId, sleep, wasLeft} from './api.js';
+import {buyerOf, get, isOutage, post, randomId, sleep, wasLeft} from './api.js';
 import {thisTab} from './tab.js';
 import {money, namesOf, seatName, totalOf} from './view.js';
 
@@ -23,7 +23,8 @@ const notAvailable = (names) => `${names.join('; ')} ${names.length > 1 ? 'are' 
 
 export class Sale {
   archived = false;
-  unheard = false;  // The last read of the hold got no answer, so its deadline may have moved.
+  unheard = true;  // The last read of the hold got no answer, so its deadline may have moved.
+  inOutage = false;  // That was for an outage, so it has.
 
   #checking = false;
 
@@ -152,7 +153,7 @@ export class Sale {
   adopt(hold, time, changes = {}) {
     const held = hold.seats.map(seatName);
     const message = putBack(this.state.picked.filter((seat) => !held.includes(seatName(seat))));
-    this.unheard = false;
+    this.unheard = this.inOutage = false;
     this.update({...changes, ...message && {message, tone: 'bad'}, hold, deadline: deadlineOf(hold, time), heard: Date.now(), picked: []});
   }
 
@@ -178,13 +179,14 @@ export class Sale {
     const current = () => this.state.hold?.hold === id && !this.state.pending;
     try {
       const answer = await this.#readHold();
-      this.unheard = false;
+      this.unheard = this.inOutage = false;
       if (current()) {
         this.#save({heard: Date.now()});
         this.#follow(answer);
       }
     } catch (error) {
       this.unheard = true;
+      this.inOutage = isOutage(error);
       if (current() && isGone(error)) this.#refused(error);
       else this.update({});
     }
