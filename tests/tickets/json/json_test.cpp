@@ -2,6 +2,7 @@
 
 #include <boost/json/parse.hpp>
 
+#include "tessera/base/codec.h"
 #include "tessera/tickets/json/commands.h"
 #include "tessera/tickets/json/manifest.h"
 #include "tessera/tickets/json/results.h"
@@ -36,6 +37,28 @@ Object written(const api::Result& result) {
   Object out = make_object();
   write_result(out, result, {.position = ~uint64_t{0}, .time = 1'000}, &venue());
   return out;
+}
+
+TEST(Commands, ALabelIsFoundHoweverItsAccentsAreEncoded) {
+  const auto hold = [](const std::string& stored, const std::string& typed, std::string text) {
+    const api::SeatIndex index(
+        {.tiers = {{"x", 1}, {stored, 2}},
+         .sections = {{"x", {{"x", 0, {"x"}}}}, {stored, {{stored, 1, {stored}}}}},
+         .pools = {{"x", 0, 5}, {stored, 0, 5}}});
+    for (size_t at = 0; (at = text.find('?')) != std::string::npos;) text.replace(at, 1, typed);
+    const Document value(text);
+    Fields fields(value);
+    return encode(read_hold(fields, index));
+  };
+  const std::string composed = "S\u00FCd";
+  const std::string decomposed = "Su\u0308d";
+  for (const char* text : {R"({"buyer":"1","seats":[{"section":"?","row":"?","seat":"?"}]})",
+                           R"({"buyer":"1","best":{"count":1,"section":"?","tier":"?"}})",
+                           R"({"buyer":"1","standing":{"count":1,"pool":"?"}})"}) {
+    EXPECT_EQ(hold(composed, decomposed, text), hold(composed, composed, text));
+    EXPECT_EQ(hold(decomposed, composed, text), hold(composed, composed, text));
+    EXPECT_THROW(hold(composed, "Sud", text), Error);
+  }
 }
 
 TEST(Results, OneThatDoesNotFitItsEventIsAnError) {

@@ -6,14 +6,47 @@
 
 #include <algorithm>
 
+#include "tessera/tickets/compare/encodings.h"
+
 namespace tessera::json {
 namespace {
 
 using Find = std::optional<uint16_t> (api::SeatIndex::*)(std::string_view) const;
 
+std::optional<uint16_t> look_up_name(std::string_view name, const api::SeatIndex& index,
+                                     Find find) {
+  if (const auto found = (index.*find)(name)) return found;
+  for (const std::string& form : compare::encodings_of(name)) {
+    if (const auto found = (index.*find)(form)) return found;
+  }
+  return std::nullopt;
+}
+
+// The row's label as the event encodes it.
+std::optional<std::string> look_up_row(uint16_t section, std::string_view row,
+                                       const api::SeatIndex& index) {
+  for (std::string& form : compare::encodings_of(row)) {
+    if (index.has_row(index.manifest().sections[section].name, form)) return std::move(form);
+  }
+  return std::nullopt;
+}
+
+std::optional<api::SeatNumber> look_up_seat(const api::SeatLabel& label,
+                                            const api::SeatIndex& index) {
+  if (const auto found = index.find(label)) return found;
+  const auto section = look_up_name(label.section, index, &api::SeatIndex::find_section);
+  const auto row = section ? look_up_row(*section, label.row, index) : std::nullopt;
+  if (!section || !row) return std::nullopt;
+  for (const std::string& seat : compare::encodings_of(label.seat)) {
+    if (const auto found = index.find({index.manifest().sections[*section].name, *row, seat}))
+      return found;
+  }
+  return std::nullopt;
+}
+
 uint16_t read_name(Fields& fields, std::string_view field, const api::SeatIndex& index, Find find) {
   const std::string_view name = fields.text(field);
-  if (const auto found = (index.*find)(name)) return *found;
+  if (const auto found = look_up_name(name, index, find)) return *found;
   const char* hint = index.find_pool(name) ? "; that is a pool of standing places" : "";
   throw Error(fmt::format("the event has no {} {}{}", field, quote(name), hint),
               api::Status::kUnknownSeat);
@@ -45,13 +78,15 @@ std::vector<api::Area> read_areas(Fields& fields, const api::SeatIndex& index) {
   std::vector<api::Area> areas;
   fields.each("areas", [&](Fields& inner) {
     const uint16_t section = read_name(inner, "section", index, &api::SeatIndex::find_section);
-    const std::string_view row = inner.text_or("row", "");
-    if (inner.has("row") && !index.has_row(inner.text("section"), row)) {
-      throw Error(fmt::format("the event has no row {} in section {}", quote(row),
+    const std::string_view typed = inner.text_or("row", "");
+    const std::optional<std::string> row =
+        inner.has("row") ? look_up_row(section, typed, index) : "";
+    if (!row) {
+      throw Error(fmt::format("the event has no row {} in section {}", quote(typed),
                               quote(inner.text("section"))),
                   api::Status::kUnknownSeat);
     }
-    areas.push_back({section, std::string(row)});
+    areas.push_back({section, *row});
   });
   std::ranges::sort(areas, {},
                     [](const api::Area& area) { return std::tie(area.section, area.row); });
@@ -70,7 +105,7 @@ std::vector<uint16_t> read_pools(Fields& fields, const api::SeatIndex& index) {
   std::vector<uint16_t> pools;
   if (!fields.has("pools")) return pools;
   for (const std::string& name : fields.texts("pools")) {
-    const std::optional<uint16_t> pool = index.find_pool(name);
+    const std::optional<uint16_t> pool = look_up_name(name, index, &api::SeatIndex::find_pool);
     if (!pool) throw Error("the event has no pool " + quote(name), api::Status::kUnknownSeat);
     pools.push_back(*pool);
   }
@@ -95,7 +130,7 @@ api::SeatRuns read_seats(Fields& fields, const api::SeatIndex& index) {
   fields.each("seats", [&](Fields& seat) {
     numbers.reserve(8);  // Most parties fit.
     const api::SeatLabel label{seat.text("section"), seat.text("row"), seat.text("seat")};
-    const auto number = index.find(label);
+    const auto number = look_up_seat(label, index);
     if (!number) {
       throw Error(fmt::format("the event has no seat {} in row {} of section {}", quote(label.seat),
                               quote(label.row), quote(label.section)),
