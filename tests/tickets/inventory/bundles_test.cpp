@@ -104,7 +104,8 @@ TEST_P(KeyedHolds, ArriveAtAGroupThatHasRefusedSome) {
   EXPECT_EQ(hold(target_, 0), first);
 }
 
-INSTANTIATE_TEST_SUITE_P(EventsAndDates, KeyedHolds, testing::Values(kEvent));
+INSTANTIATE_TEST_SUITE_P(EventsAndDates, KeyedHolds,
+                         testing::Values(kEvent, api::date_id(api::series_id(1, 0), 1)));
 
 }  // namespace
 }  // namespace tessera::inventory
