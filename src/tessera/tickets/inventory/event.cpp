@@ -146,8 +146,11 @@ void Event::set_bookmarks(std::vector<Bookmark> bookmarks) {
 }
 
 Checksum Event::digest_of_seats() const {
+  // Replicas of two releases compare this, so a new field of the totals must stay out of it.
+  const api::Availability& totals = state_.stock().totals();
   return checksum_of(
-      encode(id_, venue_->first_layout->digest, journal_.cursor(), state_.stock().totals()),
+      encode(id_, venue_->first_layout->digest, journal_.cursor(), totals.sale, totals.total,
+             totals.sections, totals.tiers, totals.pools, totals.revision, totals.channels),
       checksum_of(state_.stock().states()).value);
 }
 
