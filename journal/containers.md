@@ -23,6 +23,13 @@ A flag for its folder had been rejected, because a proof that was left in anothe
 
 That misses a container with a second process. The image therefore names `/proofs`, which is no tmpfs unless one is mounted there.
 
+`--proofs` was never released. 0.4.0 mended the same faults with `own-marks`, and with a mount at `/dev/shm/tessera-UID`, so the image and the manifests use those.
+
+## The machine's generation
+
+A replica reads `/dev/vmclock0` to notice that its machine was restored with its memory. A pod lacks that device, and so would miss the rollback in silence.
+A `hostPath` does not help, since the pod's control group denies devices, and a privileged pod is too high a price. So the pod refuses to start if `/sys` shows the device and `/dev` lacks it, and the operator names a device plugin's resource.
+
 ## Founders in Kubernetes
 
 A pod cannot tell a new volume from a lost one. If the founders' identities stayed in a ConfigMap, five lost volumes would found the group again, empty. So `found` deletes them once the group is ready.
@@ -34,5 +41,5 @@ The caches of results and payloads do not yet follow the limit.
 
 ## What was tested
 
-No Docker engine ran on our machine, and `crun` refused its control groups. So `scenarios.containers` runs the manifests' commands, volumes and probes in namespaces, and `found` against a fake `kubectl`.
+No Docker engine ran on our machine, and `crun` refused its control groups. So `scenarios.pods` runs the manifests' commands, volumes and probes in namespaces, and `found` against a fake `kubectl`.
 The image was never built. Scheduling, the disruption budget, user 700 and the `chown` of the proofs' folder are untested, and the limits come from a mock of `/sys/fs/cgroup`.

@@ -14,8 +14,8 @@ but the round after a large compaction, or after the rewrite that follows an era
 **Moves.** A single backup holds its leases while it copies. Rounds would then hold them nearly always, and no source could drop an event that has left. So a round holds them only until every checkpoint is frozen,
 and rests for at least 0.7 s, which is longer than a mover waits between tries. A series is one tenant, so no checkpoint has half a package.
 
-**Verified.** Loading a point costs as much as the state, so a round does not. The replica checks each table and payload against its stored checksum as it sends it, the command checks the manifest's new records,
-and it reads back what it has synced. It asks group 0 again after the freeze whether a group was added. `verify-backup` does load a point.
+**Verified.** Loading a point costs as much as the state, so a round does not. The replica checks each table and payload against its stored checksum as it sends it, and the manifest's new records too.
+The command reads back what it has synced. It asks group 0 again after the freeze whether a group was added. `verify-backup` does load a point.
 
 **Two changes to replicas.** A wipe replaced a payload file under the same name, though exports called it immutable. A following backup would have kept the erased payload for ever, so a wiped file now gets a new name.
 And an export checked a file from its start, which meant reading up to 16 MiB for each busy event in each round. A read that begins where an earlier checkpoint ended is now checked from there.
@@ -24,7 +24,19 @@ And an export checked a file from its start, which meant reading up to 16 MiB fo
 
 **Deleting.** A point takes files only from the one before it, and new files have higher numbers. So the oldest and the newest point alone tell which files are unused.
 
+## Where it met 0.4.0
+
+It was written beside that release, from the single backup's code, and so lacked its fixes. Tests failed for three: on a short queue it never made a point, an erased payload stayed for good, and it followed a group whose replicas may not rename wiped files.
+Both kinds now share the shrinking pieces, the rule for leases and the check of a record's padding. It refuses a group before format 6.
+
+0.4.0 checks a manifest by opening the database, which takes longer as the state grows. A read of only the manifest's end is checked by its records' checksums, from the start of their block.
+0.4.0 also compares what it reads twice. So if an earlier offset is asked for later, the check begins again there, and compares the pieces that it has already given.
+
+**Encrypting a single backup.** A second encrypted format would have needed its own reader. Instead the backup is put together in a scratch folder, and stored as a trail of one point.
+
 ## Measured
+
+These figures are from before it was merged with 0.4.0.
 
 `scripts/bench-backup --dir /dev/shm --log-mib 96 --seconds 20` ran 25 replicas at 100,000 requests a second, with up to two moves a second and an encrypted backup. It killed every process, restored, and compared each sold place with the old cluster's.
 They had 12 cores of a 32-core machine, which compilers and simulators used too. No restore lacked an order from before the time that it stated, or had one that the old cluster lacked.

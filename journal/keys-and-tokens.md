@@ -36,6 +36,12 @@ A gateway whose key had been retired answered 504 and logged nothing. It now log
 `scenarios.keys` rotates all three keys under 800 requests a second, with moves and backups, and no request fails, also under ASan. Under TSan on two shared cores, a third of the gateway's calls were shed: 734 and 804 of about 2,400.
 With the rotation taken out it was 757, so the keys are not the cause. TSan reported no race.
 
+## Where rotation met 0.4.0
+
+That release had replicas compare a tag of their sale keys, so that one with another cluster's key answers nobody. The tag was taken at the start. So after `switch`, the first replica to restart called itself wrong, and one that had really missed the new key passed.
+Comparing the live tags for equality would still blame whoever is one step behind, which every rotation has. A status therefore carries both tags, and a replica is wrong only if it lacks the key that a quorum *uses*. `status` judges the replica key likewise.
+The defence against replayed statuses goes by runs and echoes, which a change of keys leaves alone.
+
 ## A test that was changed
 
 `it_switches_no_group_while_a_member_is_down_and_may_be_repeated` gained one assertion: `keys add` refuses during an upgrade. Nothing was taken out.

@@ -5,9 +5,12 @@
 | Question | Rejected | Chosen |
 |---|---|---|
 | Where a zone is kept | In the group's members. That needs a switch, and the protocol has no use for it | In the cluster file alone |
-| How it is written | A second list, which a hand edit could put out of step | `HOST:PORT@ZONE`, in the file and in commands. 0.2.0 refuses either form |
+| How it is written | A second list, which a hand edit could put out of step | `HOST:PORT@ZONE`, in the file and in commands. Earlier releases refuse either form |
 | A file with a majority in one zone | Refusing to load it. An operator who wrote down the truth would stop the cluster | Only the commands that place replicas refuse. `replace` checks only the new zone, so that a bad spread can be mended |
 | A majority at one address | Refusing it. One forwarded address may lead to five machines | A warning |
+
+**Where zones met 0.4.0.** That release taught an outdated cluster file to learn the replacements that it had missed. The new address then kept the old machine's zone, and `can-stop` said yes to stopping three of five. Such a replica's zone is now `unknown`, which counts as every zone.
+`add-group` could also write zones during an upgrade, after which no replica could go back. `init` and `add-group` now refuse them before format 6.
 
 **What `can-stop` counts.** We expected replicas that come back without a proof to need a count of their own. They need n − q + 1 witnesses, which for an odd n is just a quorum.
 So if a ready majority stays, they can return. The danger lies with those that stay: if one of a bare majority keeps no proof, its restart stops the group until the others are back. That is exit code 2.

@@ -55,7 +55,7 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.appended = status.applied = status.replied = status.resend_from = status.keep_after = kFar;
   status.probes_against.fill(UINT32_MAX);
   status.last_era = UINT64_MAX;
-  status.sale_key = UINT16_MAX;
+  status.sale_key = status.second_sale_key = UINT16_MAX;
   status.spilled = 2'000'000;
   status.readiness = Readiness::kReady;
   status.logged.assign(wire::Status::kMaxLogged, {kFar, kLate, UINT64_MAX});

@@ -58,6 +58,30 @@ def test_no_command_puts_a_majority_in_one_zone():
         "can-stop", "--zone", "a", file=cluster.folder / "older.toml", check=False).stderr)
 
 
+def test_a_replacement_that_a_file_has_missed_does_not_keep_the_old_machines_zone():
+    cluster = founded("aabbc")
+    older = cluster.folder / "older.toml"
+    older.write_text(cluster.file.read_text())
+    cluster("replace", "--group", 0, "--replica", 0, "127.1.0.9:10090@c")
+    cluster.stop((0, 0))
+    cluster.data(0, 0).rename("left")
+    cluster.start_all()
+    cluster("add-group", spread(1, "abc"), file=older)  # It records the replacement.
+    cluster.file.write_text(older.read_text())
+    cluster.start_all()
+    done = cluster("can-stop", "--zone", "c", "g0-r2", check=False)
+    promise(done.returncode == 3 and "would have 2" in done.stdout, done)
+
+
+def test_no_zone_is_written_while_a_replica_may_go_back():
+    cluster = Cluster.up(replicas=1, flags=("--log-format", 5))
+    before = cluster.file.read_text()
+    expect_refusal(cluster("add-group", spread(1, "abc"), check=False), "upgrade finish")
+    expect_refusal(tessera("init", "other", "--group", spread(0, "abc"), "--log-format", 5,
+                           check=False), "upgrade finish")
+    assert cluster.file.read_text() == before and not Path("other").exists()
+
+
 def test_can_stop_counts_who_is_down_and_who_keeps_no_proof():
     cluster = founded("aabbc")
 

@@ -7,6 +7,7 @@
 #include "tessera/frontends/cli/cluster_flags.h"
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/host/admin/client.h"
+#include "tessera/host/config/zones.h"
 
 namespace tessera::cli {
 namespace {
@@ -40,6 +41,7 @@ std::vector<ReplicaSet> to_be_stopped(const CanStopFlags& flags, const admin::Cl
       if (named.contains(name)) stopped[group] |= only(id);
       unknown.erase(name);
     }
+    if (!flags.zones.empty() && zones[id] == config::kUnknownZone) stopped[group] |= only(id);
   }
   if (unknown.empty()) return stopped;
   throw std::runtime_error(

@@ -30,8 +30,11 @@ config::Group parse_group(const std::string& list) {
 void init(const InitFlags& flags) {
   const std::filesystem::path file = config::cluster_file_in(flags.folder);
   cluster::PortLeases ports(file, flags.founding.ports);
-  const config::Cluster founded = cluster::found_cluster(
-      file, flags.groups(ports), flags.founding.applied_to({}), flags.founding.format);
+  const std::vector<config::Group> groups = flags.groups(ports);
+  for (const config::Group& group : groups)
+    config::require_readable_zones(group, flags.founding.format);
+  const config::Cluster founded =
+      cluster::found_cluster(file, groups, flags.founding.applied_to({}), flags.founding.format);
   fmt::print("Founded {}, with keys in {}.\n", file.string(),
              config::default_key_folder(file).string());
   print_founders(file, founded, 0);
@@ -57,6 +60,7 @@ void add_group(const AddGroupFlags& flags) {
         // Before an upgrade is finished, the new group too must be able to go back.
         admin::Client asker(options.cluster, options.keys);
         const uint8_t format = admin::format_of(asker, 0, 10s);
+        config::require_readable_zones(wanted.groups.back(), format);
         client::claim_last_group(client, wanted, format,
                                  wanted.groups.size() == options.cluster.groups.size());
         return format;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "tessera/host/admin/client.h"
+#include "tessera/host/config/zones.h"
 
 namespace tessera::cli {
 namespace {
@@ -21,10 +22,13 @@ std::string rename_moved(config::Cluster& file, const std::map<GroupId, Membersh
   std::string changes;
   for (const auto& [group, membership] : groups) {
     std::vector<std::string>& names = file.groups.at(group).names;
+    std::vector<std::string>& zones = file.groups.at(group).zones;
     for (size_t id = 0; id < std::min(names.size(), membership.members.size()); ++id) {
       const std::string name = membership.members[id].name_given(names[id]);
-      if (std::exchange(names[id], name) != name)
-        changes += fmt::format("  replica {} of group {} is at {}\n", id, group, name);
+      if (std::exchange(names[id], name) == name) continue;
+      if (!zones.empty()) zones[id] = config::kUnknownZone;
+      changes += fmt::format("  replica {} of group {} is at {}{}\n", id, group, name,
+                             zones.empty() ? "" : ", in an unknown zone. Write its zone there");
     }
   }
   return changes;

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "tessera/host/config/error.h"
 
@@ -41,16 +42,25 @@ std::vector<std::string> entries_of(const Group& group) {
 }
 
 void require_minority_in(const std::string& zone, const Group& group) {
-  const size_t count = std::ranges::count(group.zones, zone);
+  const size_t count = std::ranges::count_if(group.zones, std::bind_front(may_be_in, zone));
   if (count == 1 || 2 * count < group.names.size()) return;
   throw Error(
       fmt::format("zone {} would have {} of the replicas {}, so its loss would stop their group. "
                   "Spread them over at least three zones",
-                  zone, count, fmt::join(group.names, ",")));
+                  zone, count, fmt::join(entries_of(group), ",")));
 }
 
 void require_spread(const Group& group) {
   for (const std::string& zone : group.zones) require_minority_in(zone, group);
+}
+
+void require_readable_zones(const Group& group, uint8_t format) {
+  constexpr uint8_t kZonesFormat = 6;
+  if (group.zones.empty() || format >= kZonesFormat) return;
+  throw Error(
+      fmt::format("zones need log format {}, since the release before it cannot read them. Leave "
+                  "them out, and add them to the cluster file after: tessera upgrade finish",
+                  kZonesFormat));
 }
 
 }  // namespace tessera::config
