@@ -357,6 +357,16 @@ paths:
                         name: {type: string}
                         sale: {$ref: "#/components/schemas/SaleState"}
                         free: {type: integer}
+                  dates:
+                    type: array
+                    description: A series' live dates, if it has any. Its `total` is their sum.
+                    items:
+                      allOf: [$ref: "#/components/schemas/Counts"]
+                      required: [event, sale]
+                      properties:
+                        event: {$ref: "#/components/schemas/EventId"}
+                        name: {$ref: "#/components/schemas/DateName"}
+                        sale: {$ref: "#/components/schemas/SaleState"}
                   terms: {$ref: "#/components/schemas/Terms"}
                   total: {$ref: "#/components/schemas/Counts"}
                   sections: {$ref: "#/components/schemas/NamedCounts"}
@@ -1044,7 +1054,7 @@ paths:
       operationId: listConsumers
       tags: [operator]
       security: [operator: []]
-      summary: List the consumers of the feed of orders
+      summary: List the consumers of the feed of orders, and how far each is behind
       responses:
         "200":
           description: Oldest first
@@ -1052,11 +1062,21 @@ paths:
             application/json:
               schema:
                 allOf: [$ref: "#/components/schemas/Answer"]
-                required: [consumers]
+                required: [consumers, unread_groups]
                 properties:
                   consumers:
                     type: array
-                    items: {type: object, required: [name], properties: {name: {type: string}}}
+                    items:
+                      type: object
+                      required: [name, unread_records]
+                      properties:
+                        name: {type: string}
+                        unread_records: {type: integer, description: Those that it has not acknowledged}
+                        oldest_unread: {$ref: "#/components/schemas/Time", description: The time of the oldest of those}
+                  unread_groups:
+                    type: array
+                    description: These did not answer, so their records are not counted
+                    items: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/consumers/{consumer}:
@@ -1534,7 +1554,9 @@ components:
         allow_split: {type: boolean, default: false}
     Tickets:
       type: object
-      description: Places that the order still has
+      description: >-
+        Places that the order still has. As in a refund, `standing.count` is a running total: all that
+        the order is to have had refunded for `give_up`, or to have passed on for `pass_on`.
       additionalProperties: false
       properties:
         seats: {$ref: "#/components/schemas/SeatLabels"}
@@ -1704,6 +1726,7 @@ components:
         refunded: {$ref: "#/components/schemas/Places"}
         parts: {$ref: "#/components/schemas/Parts"}
         package: {$ref: "#/components/schemas/OrderId", description: The series' order of which it is a part}
+        package_reference: {type: string, description: "That order's reference, if it has one"}
         version: {$ref: "#/components/schemas/Version"}
         passed: {$ref: "#/components/schemas/Places", description: What it has passed on}
         passed_from: {$ref: "#/components/schemas/OrderRef", description: Whose tickets it got. It is then no new sale}

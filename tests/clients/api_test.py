@@ -64,7 +64,8 @@ class Api(ClusterTest):
         event = client.createEvent(name=f"fed {kind}", manifest=small_manifest())["event"]
         client.purchaseHold(event, client.createHold(event, buyer=7, seats=seats(1))["hold"])
         client.addConsumer("books")
-        self.assertEqual(client.listConsumers()["consumers"], [{"name": "books"}])
+        [consumer] = client.listConsumers()["consumers"]
+        self.assertEqual((consumer["name"], consumer["unread_records"] > 0), ("books", True))
         self.assertEqual(client.attempt("archiveEvent", event, force=True)["code"], "feed_unread")
         buyers = []
         while (page := client.readFeed("books"))["records"] or page["unread_groups"]:

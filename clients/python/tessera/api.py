@@ -221,7 +221,8 @@ RefundOrderAnswer = TypedDict("RefundOrderAnswer", {
     "places": int,
     "amount": Money,
 })
-# Places that the order still has
+# Places that the order still has. As in a refund, `standing.count` is a running total: all that the
+# order is to have had refunded for `give_up`, or to have passed on for `pass_on`.
 Tickets = TypedDict("Tickets", {
     "seats": NotRequired[SeatLabels],
     "standing": NotRequired[StandingCount],
@@ -277,6 +278,8 @@ OrderAnswer = TypedDict("OrderAnswer", {
     "parts": NotRequired[Parts],
     # The series' order of which it is a part
     "package": NotRequired[OrderId],
+    # That order's reference, if it has one
+    "package_reference": NotRequired[str],
     "version": NotRequired[Version],
     # What it has passed on
     "passed": NotRequired[Places],
@@ -319,6 +322,15 @@ GetAvailabilityAnswerChannelsItem = TypedDict("GetAvailabilityAnswerChannelsItem
     "sale": SaleState,
     "free": int,
 })
+GetAvailabilityAnswerDatesItem = TypedDict("GetAvailabilityAnswerDatesItem", {
+    "free": int,
+    "held": int,
+    "sold": int,
+    "blocked": int,
+    "event": EventId,
+    "name": NotRequired[DateName],
+    "sale": SaleState,
+})
 Terms = TypedDict("Terms", {
     # 0 is no limit
     "max_per_buyer": NotRequired[int],
@@ -353,6 +365,8 @@ GetAvailabilityAnswer = TypedDict("GetAvailabilityAnswer", {
     "sale": SaleState,
     "revision": Revision,
     "channels": list[GetAvailabilityAnswerChannelsItem],
+    # A series' live dates, if it has any. Its `total` is their sum.
+    "dates": NotRequired[list[GetAvailabilityAnswerDatesItem]],
     "terms": Terms,
     "total": Counts,
     "sections": NamedCounts,
@@ -653,6 +667,8 @@ Order = TypedDict("Order", {
     "parts": NotRequired[Parts],
     # The series' order of which it is a part
     "package": NotRequired[OrderId],
+    # That order's reference, if it has one
+    "package_reference": NotRequired[str],
     "version": NotRequired[Version],
     # What it has passed on
     "passed": NotRequired[Places],
@@ -680,6 +696,10 @@ ExportOrdersAnswer = TypedDict("ExportOrdersAnswer", {
 })
 ListConsumersAnswerConsumersItem = TypedDict("ListConsumersAnswerConsumersItem", {
     "name": str,
+    # Those that it has not acknowledged
+    "unread_records": int,
+    # The time of the oldest of those
+    "oldest_unread": NotRequired[Time],
 })
 ListConsumersAnswer = TypedDict("ListConsumersAnswer", {
     "event": NotRequired[EventId],
@@ -690,6 +710,8 @@ ListConsumersAnswer = TypedDict("ListConsumersAnswer", {
     # The log's time, by which holds expire
     "time": Time,
     "consumers": list[ListConsumersAnswerConsumersItem],
+    # These did not answer, so their records are not counted
+    "unread_groups": list[int],
 })
 # Its `event` and `id` name it for good, and it never changes
 FeedRecord = TypedDict("FeedRecord", {
@@ -1291,7 +1313,7 @@ class Operations:
     def list_consumers(
         self, *, timeout: float | None = None
     ) -> Request[ListConsumersAnswer]:
-        """List the consumers of the feed of orders."""
+        """List the consumers of the feed of orders, and how far each is behind."""
         return Request(_list_consumers, [], {}, timeout)
 
     @operation

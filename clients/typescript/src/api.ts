@@ -217,7 +217,8 @@ export interface RefundOrderAnswer {
   places: number;
   amount: Money;
 }
-/** Places that the order still has */
+/** Places that the order still has. As in a refund, `standing.count` is a running total: all that
+ * the order is to have had refunded for `give_up`, or to have passed on for `pass_on`. */
 export interface Tickets {
   seats?: SeatLabels;
   standing?: StandingCount;
@@ -273,6 +274,8 @@ export interface OrderAnswer {
   parts?: Parts;
   /** The series' order of which it is a part */
   package?: OrderId;
+  /** That order's reference, if it has one */
+  package_reference?: string;
   version?: Version;
   /** What it has passed on */
   passed?: Places;
@@ -315,6 +318,15 @@ export interface GetAvailabilityAnswerChannelsItem {
   sale: SaleState;
   free: number;
 }
+export interface GetAvailabilityAnswerDatesItem {
+  free: number;
+  held: number;
+  sold: number;
+  blocked: number;
+  event: EventId;
+  name?: DateName;
+  sale: SaleState;
+}
 export interface Terms {
   /** 0 is no limit */
   max_per_buyer?: number;
@@ -349,6 +361,8 @@ export interface GetAvailabilityAnswer {
   sale: SaleState;
   revision: Revision;
   channels: Array<GetAvailabilityAnswerChannelsItem>;
+  /** A series' live dates, if it has any. Its `total` is their sum. */
+  dates?: Array<GetAvailabilityAnswerDatesItem>;
   terms: Terms;
   total: Counts;
   sections: NamedCounts;
@@ -650,6 +664,8 @@ export interface Order {
   parts?: Parts;
   /** The series' order of which it is a part */
   package?: OrderId;
+  /** That order's reference, if it has one */
+  package_reference?: string;
   version?: Version;
   /** What it has passed on */
   passed?: Places;
@@ -677,6 +693,10 @@ export interface ExportOrdersAnswer {
 }
 export interface ListConsumersAnswerConsumersItem {
   name: string;
+  /** Those that it has not acknowledged */
+  unread_records: number;
+  /** The time of the oldest of those */
+  oldest_unread?: Time;
 }
 export interface ListConsumersAnswer {
   event?: EventId;
@@ -687,6 +707,8 @@ export interface ListConsumersAnswer {
   /** The log's time, by which holds expire */
   time: Time;
   consumers: Array<ListConsumersAnswerConsumersItem>;
+  /** These did not answer, so their records are not counted */
+  unread_groups: Array<number>;
 }
 /** Its `event` and `id` name it for good, and it never changes */
 export interface FeedRecord {
@@ -765,7 +787,7 @@ export interface GetHealthAnswer {
 }
 
 export interface CreateHoldFields extends WriteOptions {
-  buyer: Decimal | number;
+  buyer: Decimal | bigint | number;
   seats?: SeatLabels;
   best?: Best;
   standing?: StandingCount;
@@ -780,7 +802,7 @@ const createHold: Route = {name: "createHold", method: "POST", path: ["/v1/event
   query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
 export interface HoldPackageFields extends WriteOptions {
-  buyer: Decimal | number;
+  buyer: Decimal | bigint | number;
   parts: Array<Wish>;
   /** The best seats that are free on all the dates. The parts then ask for no seats */
   same_seats?: Best;
@@ -1482,7 +1504,7 @@ export abstract class Operations {
     return this.call(exportOrders, [event], fields);
   }
 
-  /** List the consumers of the feed of orders. */
+  /** List the consumers of the feed of orders, and how far each is behind. */
   listConsumers(fields?: ListConsumersFields): Promise<ListConsumersAnswer> {
     return this.call(listConsumers, [], fields);
   }

@@ -42,18 +42,23 @@ class Operations(ClusterTest):
                          (404, "unknown_consumer", "not_done"))
         self.assertIn("a-z", operator.post("/v1/consumers/my%20books")["detail"])
         operator.post(books)
-        self.assertEqual(operator.get("/v1/consumers")["consumers"], [{"name": "books"}])
+        [behind] = operator.get("/v1/consumers")["consumers"]
         self.assertEqual(self.sale.get(f"{books}/feed").status, 403)
         self.assertEqual(operator.get(f"{books}/feed?limit=0").status, 400)
-        kinds = set()
+        records = []
         while (page := operator.get(f"{books}/feed?limit=3"))["records"] or page["unread_groups"]:
-            kinds |= {record["kind"] for record in page["records"]}
+            records += page["records"]
             receipt = {"receipt": page["receipt"]}
             cut = {"receipt": page["receipt"][:-2]}
             self.assertEqual(operator.post(f"{books}/acknowledge", cut).status, 400)
             self.assertEqual(operator.post("/v1/consumers/mail/acknowledge", receipt).status, 400)
             self.assertEqual(operator.post(f"{books}/acknowledge", receipt).status, 200)
-        self.assertLessEqual({"purchased", "transferred", "received"}, kinds)
+        self.assertLessEqual({"purchased", "transferred", "received"},
+                             {record["kind"] for record in records})
+        self.assertEqual(behind, {"name": "books", "unread_records": len(records),
+                                  "oldest_unread": min(record["time"] for record in records)})
+        self.assertEqual(operator.get("/v1/consumers")["consumers"],
+                         [{"name": "books", "unread_records": 0}])
         empty = {"receipt": page["receipt"]}
         self.assertEqual(operator.post(f"{books}/acknowledge", empty).status, 200)
         operator.post(f"{books}/drop")

@@ -80,7 +80,14 @@ class Tour(ClusterTest):
 
         self.assertEqual(names(self.sale), [oslo, rome])
         self.assertIn(rome, self.cli("order", tour, bought["order"]))
-        self.assertEqual(self.sale.get(f"{EVENTS}/{rome}/orders/ord_1")["series"], tour)
+        part = self.sale.get(f"{EVENTS}/{rome}/orders/ord_1")
+        self.assertEqual((part["series"], part["package_reference"]), (tour, "cart"))
+        self.buy(rome, 2, 8, 9)
+        stock = self.sale.get(f"{EVENTS}/{tour}")
+        self.assertEqual([(date["name"], date["sold"]) for date in stock["dates"]],
+                         [(oslo, 1), (rome, 3)])
+        self.assertEqual(stock["total"]["sold"], 4)
+        self.assertIn(oslo, self.cli("availability", tour))
         self.operator.post(f"{EVENTS}/{rome}/rename", {"name": "roma"})
         eventually(lambda: names(self.sale) == [oslo, "roma"])
         self.assertEqual(self.sale.post(*purchase).text, bought.text)

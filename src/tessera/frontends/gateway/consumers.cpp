@@ -42,7 +42,9 @@ void change_consumers(const SharedCall& call, api::Command command) {
 void serve_consumers(const SharedCall& call) {
   attempt(
       call, false, [call] { call->query_fields().finish(); },
-      [call] { as_operator(call)({.command = api::ListConsumers{}}, answering(call)); });
+      [call] {
+        client::list_consumers(as_operator(call), client::kDefaultTimeout, answering(call));
+      });
 }
 
 void serve_add_consumer(const SharedCall& call) {

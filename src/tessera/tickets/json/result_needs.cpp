@@ -23,7 +23,7 @@ size_t count_items(const T& part) {
   if constexpr (api::OneOf<T, api::Order>) {
     return api::count_of(part.places) + part.payload.size() / 128 + part.lineage.parts.size();
   }
-  if constexpr (api::OneOf<T, api::Availability>) return part.sections.size();
+  if constexpr (api::OneOf<T, api::Availability>) return part.sections.size() + part.dates.size();
   if constexpr (api::OneOf<T, api::SeatMap>) return part.seat_count / 256;
   if constexpr (api::OneOf<T, api::PackedManifest>) return kManyItems + 1 + part.bytes.size() / 64;
   if constexpr (api::OneOf<T, api::Held>) return sum(part.parts);
@@ -74,6 +74,7 @@ std::vector<api::EventId> dates_in(const api::Result& result) {
   const auto add = [&](const auto& items) {
     for (const auto& item : items) dates.insert(item.event);
   };
+  if (const auto* stock = std::get_if<api::Availability>(&result)) add(stock->dates);
   if (const auto* held = std::get_if<api::Held>(&result)) add(held->parts);
   if (const auto* purchased = std::get_if<api::Purchased>(&result)) add(purchased->parts);
   if (const auto* order = std::get_if<api::Order>(&result)) {

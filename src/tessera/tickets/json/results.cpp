@@ -201,6 +201,12 @@ class ResultWriter {
                   item["sale"] = kSaleStates.at(static_cast<size_t>(channel.sale));
                   item["free"] = channel.free;
                 });
+    if (availability.dates.empty()) return;
+    out.objects("dates", availability.dates, [this](Writer& item, const api::DateStock& date) {
+      put_date(item, date.event);
+      item["sale"] = kSaleStates.at(static_cast<size_t>(date.sale));
+      write_counts(item, date.total);
+    });
   }
 
   void operator()(Writer& out, const api::SeatMap& map) const {
@@ -279,8 +285,15 @@ class ResultWriter {
   }
 
   void operator()(Writer& out, const api::ConsumerList& list) const {
-    out.objects("consumers", list.consumers,
-                [](Writer& item, const api::Consumer& consumer) { item["name"] = consumer.name; });
+    size_t place = 0;
+    out.objects("consumers", list.consumers, [&](Writer& item, const api::Consumer& consumer) {
+      item["name"] = consumer.name;
+      if (list.lags.empty()) return;
+      const api::Lag lag = list.lags.at(place++);
+      item["unread_records"] = lag.records;
+      if (lag.oldest != 0) item["oldest_unread"] = time_letters(lag.oldest);
+    });
+    out.texts("unread_groups", list.unread_groups);
   }
 
   void operator()(Writer& out, const api::FeedUnread& unread) const {
@@ -372,6 +385,7 @@ class ResultWriter {
 
   void put_lineage(Writer& out, const api::Lineage& lineage, Labels labels) const {
     if (lineage.package != 0) out["package"] = order_text(lineage.package);
+    if (!lineage.package_reference.empty()) out["package_reference"] = lineage.package_reference;
     if (lineage.from.order != 0)
       out.object(lineage.received ? "passed_from" : "replaces",
                  [&](Writer& inner) { write_order_ref(inner, lineage.from); });
