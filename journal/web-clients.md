@@ -25,10 +25,19 @@ Archiving has no key, so no refusal settles that.
 At first a batch was written out before its connection existed. A call that timed out during a handshake was then unknown, though it had not left the process.
 Now the batch is written once the connection stands, from the calls that are still open.
 
+Nor can a client know that an archiving is not a repeat, so one that no gateway has read is unknown.
+A batch gets its connection a place only through its items, so `too_many_connections` comes for each item. The clients take that as they take a refused batch: nothing ran, and another gateway may have room.
+
+## Taking everything
+
+`refund_order(event, order)` first sent `{}`, which refunds the whole order, and so defeated the gateway's refusal of empty bodies. The clients now need places or `all`, as they do for a release and for the opening of a channel.
+They do not send `all`. Over HTTP, `{}` has to keep its meaning for existing programs, and a second spelling would protect nobody.
+
 ## Keys
 
 They are strands, under [the same rule](copies-of-a-process.md) as the library's IDs. `crypto.randomBytes` would break that rule, since OpenSSL's generator is copied with the process, so Node reads `/dev/urandom`.
-Python draws for each call. Node draws once at the end of each tick, for the calls made in it. A copy from within that tick runs those calls under its own keys, like any work that it had not yet submitted.
+Both draw for each call. Node first drew once at the end of each tick, for the calls made in it. But a copy from within that tick ran those calls under its own keys, which is [a bug that the library had too](bugs/waiting-call-runs-twice-in-a-copied-client.md).
+So that went, and with it part of the last step in the table below.
 No test restores a real image of a process. The tests fork Python, and see that calls in a row have different draws.
 Once, Django ran under `gunicorn --preload` with three workers, whose client had been used before the fork. Its plain and async views made 4,000 holds for 4,000 requests.
 

@@ -264,15 +264,11 @@ class Outcomes(unittest.TestCase):
                         time.sleep(0.1)
 
     @for_each_kind
-    def test_each_key_has_a_number_from_after_its_call(self, kind: str) -> None:
+    def test_each_call_draws_its_own_number(self, kind: str) -> None:
         """A copy of the memory has the same strand and counter, so only that tells them apart."""
         with scripted(DONE) as gateway, start(kind, gateways=gateway.url, token="t") as client:
-            if kind == "node":  # The calls of one tick share their draw.
-                for _ in range(100):
-                    client.pauseSale("gala")
-            else:
-                client.send(*(("createHold", ["gala"], {"buyer": at}) for at in range(100)))
-                client.receive()
+            client.send(*(("createHold", ["gala"], {"buyer": at}) for at in range(100)))
+            client.receive()
             self.assertEqual(len({item["key"][24:40] for item in gateway.items}), 100)
 
     def test_forks_share_no_strand_and_no_connection(self) -> None:

@@ -1,6 +1,5 @@
 // One request over all its tries: whether to try again, and what the tries prove together.
 import {noAnswer, NotDone, TesseraError, Trouble, Unknown} from './errors';
-import type {CountedKey} from './keys';
 import type {Request} from './request';
 
 // What a call takes in memory or in a batch, beyond its target and body. A key may be all escapes.
@@ -35,7 +34,7 @@ export class Call {
   private inherited: boolean;
   private problem?: Trouble;
 
-  constructor(readonly request: Request, readonly key: string | CountedKey | undefined,
+  constructor(readonly request: Request, readonly key: string | undefined,
               readonly timeoutMs: number, readonly resolve: (answer: any) => void,
               readonly reject: (error: Error) => void) {
     this.bytes = OVERHEAD_BYTES + request.target.length + Buffer.byteLength(request.body ?? '');
@@ -54,8 +53,7 @@ export class Call {
     const {route, target, body} = this.request;
     let line = `{"method":"${route.method}","path":"${target}"`;
     if (this.key !== undefined) {
-      const key = typeof this.key === 'string' ? JSON.stringify(this.key) : `"${this.key.toString()}"`;
-      line += `,"key":${key}${this.isFirst() ? ',"first":true' : ''}`;
+      line += `,"key":${JSON.stringify(this.key)}${this.isFirst() ? ',"first":true' : ''}`;
     }
     return body === undefined ? `${line}}\n` : `${line},"body":${body}}\n`;
   }
@@ -103,7 +101,7 @@ export class Call {
     const engine = Error as {stackTraceLimit?: number};
     const depth = engine.stackTraceLimit;
     engine.stackTraceLimit = 0;
-    const error = new (unknown ? Unknown : NotDone)(name, problem, this.key?.toString());
+    const error = new (unknown ? Unknown : NotDone)(name, problem, this.key);
     engine.stackTraceLimit = depth;
     return error;
   }

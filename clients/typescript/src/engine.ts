@@ -192,7 +192,7 @@ export class Engine {
     const gateway = this.gatewayFor(home);
     const headers: Record<string, string> = route.body ? {'Content-Type': route.body} : {};
     if (call.key !== undefined) {
-      headers['Idempotency-Key'] = Buffer.from(String(call.key)).toString('latin1');
+      headers['Idempotency-Key'] = Buffer.from(call.key).toString('latin1');
       if (call.isFirst()) headers['Tessera-First-Try'] = 'true';
     }
     // A large upload may keep a gateway at work for longer.

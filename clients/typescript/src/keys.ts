@@ -25,36 +25,11 @@ export function newKey(): string {
   return draw() + draw();
 }
 
-/**
- * The calls that are made before the program next waits share one draw, which is made after the last
- * of them. So a copy from before then draws for itself, and a later one repeats the very same calls.
- */
-class Burst {
-  drawn?: string;
-
-  constructor() {
-    process.nextTick(() => this.end());
-  }
-
-  end(): string {
-    return this.drawn ??= draw();
-  }
-}
-
-export class CountedKey {
-  constructor(private readonly start: string, private readonly burst: Burst, private readonly count: number) {}
-
-  toString(): string {
-    return `${this.start}${this.burst.end()}:${this.count}`;
-  }
-}
-
 export class Keys {
-  private burst?: Burst;
   private readonly strands = new Map<string, {start: string; count: number}>();
 
   /** `home` is the name or ID of an event, or empty. */
-  next(home: string): string | CountedKey {
+  next(home: string): string {
     if (home === '') return newKey();
     let strand = this.strands.get(home);
     if (strand === undefined || strand.count === STRAND_LENGTH) {
@@ -62,7 +37,6 @@ export class Keys {
       strand = {start: `tessera:${STRAND_MARK}${draw().slice(8)}`, count: 0};
       this.strands.set(home, strand);
     }
-    if (this.burst === undefined || this.burst.drawn) this.burst = new Burst();
-    return new CountedKey(strand.start, this.burst, ++strand.count);
+    return `${strand.start}${draw()}:${++strand.count}`;
   }
 }

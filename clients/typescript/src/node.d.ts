@@ -1,6 +1,6 @@
 // What this package uses of Node, so that the compiler alone builds it. No exported type needs it.
 
-declare const process: {platform: string; hrtime(): [number, number]; nextTick(run: () => void): void};
+declare const process: {platform: string; hrtime(): [number, number]};
 declare function setImmediate(run: () => void): unknown;
 
 declare const Buffer: {
