@@ -85,12 +85,13 @@ class Silence(ClusterTest):
 
     def test_consumers_and_creations_which_may_be_repeats(self) -> None:
         date = {"name": "oslo", "manifest": small_manifest(), "series": "tour"}
-        for method, path, body, outcome in (
-                ("GET", "/v1/consumers", None, "not_done"),
-                ("GET", "/v1/consumers/books/feed", None, "not_done"),
-                ("POST", "/v1/consumers/books/drop", {}, "not_done"),
-                ("POST", "/v1/events", date, "unknown"),
-                ("POST", "/v1/series", {"name": "spring"}, "unknown")):
+        calls: list[tuple[str, str, Any, str]] = [
+            ("GET", "/v1/consumers", None, "not_done"),
+            ("GET", "/v1/consumers/books/feed", None, "not_done"),
+            ("POST", "/v1/consumers/books/drop", {}, "not_done"),
+            ("POST", "/v1/events", date, "unknown"),
+            ("POST", "/v1/series", {"name": "spring"}, "unknown")]
+        for method, path, body, outcome in calls:
             with self.subTest(path), self.gateway(*SMALL, threads=1) as (caller, _):
                 operator = Caller(caller.url, self.operator.token)
                 with self.silent(0, caller, "/v1/events"):
