@@ -3,12 +3,14 @@
 That release is found as in previous_release_test.py.
 """
 
+import json
 import signal
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from new_requests import expect_refusals, new_writes, send_new_writes
-from previous_release_test import NEW, OLD, main
+from previous_release_test import NEW, OLD, WORKLOAD, main
 from rig import Cluster, Web, addresses, settings, tessera
 from scenario import known_issue, promise
 
@@ -99,6 +101,61 @@ def test_it_reads_the_refunds_and_archives_that_this_release_has_stored() -> Non
     promise(holds == [web("POST", f"{GALA}/holds", {"buyer": "3"} | seats(5), f"random-{number}")
                       for number in range(200)], "a key has another answer")
     assert [one["rejoins"] for one in cluster.status()] == [0]
+
+
+def use_every_command(cluster: Cluster, name: str, program: Any) -> None:
+    """Those of format 5, on one event, which stays."""
+    def run(*words: Any) -> Any:
+        return cluster.json(*words, "--timeout", "60s", program=program)
+
+    venue = Path("venue.csv")
+    venue.write_text("section,row,seat,capacity,tier,price\nFloor,,,50,floor,5\n" + "".join(
+        f"S1,1,{seat},,stalls,10\n" for seat in range(1, 21)))
+    run("event", "create", name, "--csv", venue, "--group", 0)
+    run("event", "set-aside", name, "club", "--seats", "S1", 1, 19, 20, "--standing", "Floor", 4)
+    run("event", "block", name, "--seats", "S1", 1, 17, 18, "--reason", "camera")
+    for buyer in range(1, 5):
+        run("event", "amend", name, "--price", f"stalls={10 + buyer}")
+        hold = run("hold", name, "--buyer", buyer, "--seats", "S1", 1, 2 * buyer, 2 * buyer + 1,
+                   "--standing", "Floor", 2, "--key", f"hold-{buyer}")["hold"]
+        run("extend", name, hold, "--for", "20m")
+        run("buy", name, hold, "--reference", buyer, "--payload", "a name")
+    run("refund", name, "ord_1")
+    run("refund", name, "ord_2", "--seats", "S1", 1, 4, "--standing", "Floor", 1)
+    run("event", "erase-payload", name, "ord_3")
+    run("event", "move", name, "--to", 1, "--pin")
+    run("release", name, run("hold", name, "--buyer", 5, "--best", 2, "--channel", "club")["hold"])
+    run("hold", name, "--buyer", 6, "--standing", "Floor", 1, "--channel", "club")
+    run("event", "open-channel", name, "club")
+    run("event", "unblock", name, "--seats", "S1", 1, 17)
+    venue.write_text(venue.read_text() + "S1,2,1,,balcony,8\n")
+    run("event", "add-seats", name, "--csv", venue)
+    run("event", "move", name, "--to", 0, "--pin")
+    run("event", "rename", name, f"{name}-renamed")
+    run("event", "pause", name)
+
+
+def test_replicas_of_both_releases_come_to_the_same_state() -> None:
+    cluster = Cluster.init(2, 3, flags=("--log-format", 5), balance="off")
+    for group in range(2):
+        for replica, program in enumerate((NEW, OLD, OLD)):
+            cluster.start(group, replica, program=program)
+    cluster.wait_ready()
+    web = cluster.gateway()
+    for leader, program in enumerate((NEW, OLD)):
+        for group in range(2):
+            cluster("hand-over", "--group", group, "--to", leader)
+        use_every_command(cluster, f"show-{leader}", program)
+    event = cluster.json("event", "create", "gala", "--grid", "1x1x9")["event"]
+    sell(web, GALA, 1, 1, 2)
+    expect_refusals(web, event, "early")
+    cluster("event", "archive", "show-0", "--yes", "--force")
+
+    Path("load.toml").write_text(WORKLOAD)
+    cluster("bench", "load.toml", "--rate", 100, "--set", "duration_s=1", "--timeout", 30,
+            "--report", "report.json", check=False)  # A busy machine may void its timing.
+    check = json.loads(Path("report.json").read_text())["check"]
+    promise(check["ok"] and check["replicas_compared"] == 6, check)
 
 
 def has_all_of(new: Any, old: Any) -> bool:
