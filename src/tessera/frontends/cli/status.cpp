@@ -192,10 +192,16 @@ void warn_of_old_releases(std::vector<Row>& rows) {
   std::map<GroupId, uint8_t> formats = formats_in(rows);
   for (Row& row : rows) {
     const uint8_t format = formats[row.target.group];
-    if (!row.status.value || row.status.value->report.newest_format >= format) continue;
-    row.warnings.push_back(fmt::format(
-        "its group has switched to format {}, so it takes no part until it runs this release",
-        format));
+    if (!row.status.value) continue;
+    const uint8_t newest = row.status.value->report.newest_format;
+    if (newest < kPreviousFormat) {
+      row.warnings.emplace_back(
+          "its release is too old to run beside this one. Stop all replicas, and upgrade them");
+    } else if (newest < format) {
+      row.warnings.push_back(fmt::format(
+          "its group has switched to format {}, so it takes no part until it runs this release",
+          format));
+    }
   }
 }
 
