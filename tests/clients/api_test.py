@@ -155,7 +155,7 @@ class Api(ClusterTest):
         before = client.getSeatMap(event)["cursor"]
         for operation, *places in [("refundOrder", "ord_1"), ("releaseHold", hold),
                                    ("openChannel", "press"), ("unblockSeats",), ("blockSeats",)]:
-            for fields in {}, {"seats": seats()}:
+            for fields in dict[str, Any](), {"seats": seats()}:
                 got = client.attempt(operation, event, *places, **fields)
                 self.assertEqual(got["outcome"], "not_done", (operation, fields))
         client.attempt("changeOrder", event, "ord_1", give_up={})
