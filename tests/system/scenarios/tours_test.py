@@ -1,5 +1,6 @@
 """The command line keeps the promises of creations, retries and archivings for series and dates."""
 
+import csv
 import json
 import subprocess
 
@@ -82,6 +83,31 @@ def test_a_repeat_of_a_date_is_not_called_not_done_by_a_host_with_an_older_file(
                   ("series", "create", "tour", "--group", 1)):
         answer = answer_to(cluster, *words, file=behind.file)
         promise(answer[0] != "not_done", (words, answer))
+
+
+def test_a_tour_is_shown_by_its_names_and_references() -> None:
+    cluster = Cluster.up(replicas=1)
+    create_tour(cluster)
+    cluster("feed", "add", "warehouse")
+    package = sell_package(cluster, 7)
+    held = cluster("hold", "tour", "--buyer", 8, "--best", 1, "--date", "rome").stdout
+    promise("name: rome" in held, held)
+    dates = cluster.json("availability", "tour")["dates"]
+    promise([(one["name"], one["total"]["sold"], one["total"]["held"]) for one in dates]
+            == [("oslo", 2, 0), ("rome", 2, 1)], dates)
+    parts = cluster.json("order", "tour", package)["parts"]
+    promise([one["name"] for one in parts] == ["oslo", "rome"], parts)
+    rows = list(csv.DictReader(cluster("event", "export", "oslo").stdout.splitlines()))
+    promise([(one["package"], one["package_reference"]) for one in rows]
+            == [(package, "buyer-7")] * 2, rows)
+
+    def lag() -> int:
+        return int(cluster.json("feed", "list")["consumers"][0]["lag"]["records"])
+
+    promise(lag() == 3, "the package and its two parts")
+    page = cluster.json("feed", "read", "warehouse")
+    cluster("feed", "acknowledge", "warehouse", page["receipt"])
+    promise(lag() == 0, "it has read all")
 
 
 def test_no_new_command_takes_everything_unasked() -> None:

@@ -95,6 +95,8 @@ TEST_F(HttpAnswers, NoFieldGoesUnread) {
       {201, api::Purchased{1, 700, {1, 350}}},
       {201, api::Purchased{.order = 1, .total = 700, .parts = {{kEvent + 1, 700, 2}}}},
       {200, api::Refunded{1, 350}},
+      {200,
+       api::Order{.id = 2, .time = 4, .lineage = {.package = 1, .package_reference = "tour-1"}}},
       {200, api::OrderChanged{700, 350, {kEvent + 1, 2}, 3}},
       {200,
        api::Order{

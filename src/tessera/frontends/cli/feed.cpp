@@ -26,8 +26,11 @@ void add_feed_commands(CLI::App& app) {
       });
   add("drop", "Forget a consumer, and how far it has read", Kind::kCatalogueWrite,
       [read](SaleSession& session) { return session.try_call(api::DropConsumer{read->consumer}); });
-  SaleSession::add(feed, "list", "List the consumers", Kind::kCatalogue, KeyKind::kOperator,
-                   [](SaleSession& session) { session.run(api::ListConsumers{}); });
+  SaleSession::add(
+      feed, "list", "List the consumers, and how far behind each is", Kind::kCatalogue,
+      KeyKind::kOperator, [](SaleSession& session) {
+        session.print(session.require_done(session.client().list_consumers(session.timeout())));
+      });
   add("read", "Print a page of records that a consumer has not acknowledged", Kind::kCatalogue,
       [read](SaleSession& session) {
         read->timeout = read->patience = session.timeout();

@@ -233,12 +233,14 @@ void add_writes(CLI::App& app, const std::shared_ptr<SaleFlags>& flags) {
                  change_order);
   command->add_option("order", flags->subject, "The order's ID")->required();
   flags->places.add_seats_to(*command, "Refund these seats", "--give-up");
-  flags->places.add_standing_to(*command, "And this many standing places", "--give-up-standing");
+  flags->places.add_standing_to(*command, "Standing places, counting those refunded before",
+                                "--give-up-standing");
   command->add_option("--channel", flags->channel, "Send those seats to this channel");
   auto* taken = command->add_option("--hold", flags->other, "Buy this hold in their place");
   command->add_option("--hold-event", flags->other_event, "If it is on another date")->needs(taken);
   flags->passed.add_seats_to(*command, "Pass these seats to another buyer", "--pass-on");
-  flags->passed.add_standing_to(*command, "And this many standing places", "--pass-on-standing");
+  flags->passed.add_standing_to(*command, "Standing places, counting those passed on before",
+                                "--pass-on-standing");
   command->add_option("--to", flags->to, "That buyer's number");
   command->add_option("--reference", flags->reference, "Your name for the new order");
 }
@@ -255,8 +257,8 @@ void add_reads(CLI::App& app, const std::shared_ptr<SaleFlags>& flags) {
   command = &add(app, flags, "buyer", "Show a buyer's holds and orders", Kind::kPlain, show_buyer);
   command->add_option("buyer", flags->subject, "The buyer's number")->required();
 
-  add(app, flags, "availability", "Show totals by section and tier", Kind::kPlain,
-      show_availability);
+  add(app, flags, "availability", "Show totals by section and tier, or a series' by date",
+      Kind::kPlain, show_availability);
   add(app, flags, "map", "Show every seat: . free, h held, s sold, x blocked", Kind::kPlain,
       show_map)
       .add_option("--channel", flags->channel, "As a hold in this channel finds them");

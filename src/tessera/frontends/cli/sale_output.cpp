@@ -132,7 +132,7 @@ std::string order_csv_header(api::EventId event) {
   } else {
     names.insert(names.end(), {"section", "row", "seat", "tier", "price_minor", "status"});
   }
-  if (api::is_date(event)) names.emplace_back("package");
+  if (api::is_date(event)) names.insert(names.end(), {"package", "package_reference"});
   return manifest::csv_line(names);
 }
 
@@ -143,7 +143,10 @@ std::string order_csv(api::EventId event, const api::Order& order, const api::Se
                       std::to_string(order.buyer), json::time_text(order.time)};
     cells.insert(cells.end(), rest);
     const api::OrderId package = order.lineage.package;
-    if (api::is_date(event)) cells.push_back(package != 0 ? json::order_text(package) : "");
+    if (api::is_date(event)) {
+      cells.push_back(package != 0 ? json::order_text(package) : "");
+      cells.push_back(json::utf8_only(order.lineage.package_reference));
+    }
     lines += manifest::csv_line(cells);
   };
   for (const api::Part& part : order.lineage.parts)

@@ -198,17 +198,22 @@ void SaleSession::report(const client::Reply& reply, json::Object extra) const {
   fail(unknown, "timed_out", "The event's group did not answer in time", std::move(extra));
 }
 
+void SaleSession::learn_names(const std::vector<api::EventId>& dates) {
+  // Without group 0 the dates go by their IDs alone, and the answer is not kept waiting for long.
+  constexpr Duration kPatienceForNames = 2s;
+  if (dates.empty()) return;
+  const client::Reply listed = client().call(
+      {.command = json::listing_of(dates), .timeout = std::min(timeout_, kPatienceForNames)});
+  if (const auto* page = listed.get<api::EventPage>()) {
+    for (const api::EventEntry& entry : page->events) names[entry.event] = entry.name;
+  }
+}
+
 json::Object SaleSession::to_json(const client::Reply& reply) {
   json::Object object = json::make_object();
   const api::Result& result = reply.result.value();
-  if (const auto dates = json::dates_in(result); kind_ == Kind::kPlain && !dates.empty()) {
-    // Without group 0 the dates go by their IDs alone.
-    const client::Reply listed =
-        client().call({.command = json::listing_of(dates), .timeout = timeout_});
-    if (const auto* page = listed.get<api::EventPage>()) {
-      for (const api::EventEntry& entry : page->events) names[entry.event] = entry.name;
-    }
-  }
+  // A write's JSON must be the same for a retry, even after a rename.
+  if (kind_ == Kind::kPlain || !json_) learn_names(json::dates_in(result));
   json::write_result(object, result, reply.stamp,
                      json::has_labels(result) ? &index_for(reply) : nullptr, this);
   return object;

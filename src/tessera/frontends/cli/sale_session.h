@@ -81,6 +81,7 @@ class SaleSession final : public json::Neighbours {
   }
   client::Reply look_up(api::EventId scope, const api::Command& command);
   const api::PackedManifest& packed_manifest();
+  void learn_names(const std::vector<api::EventId>& dates);
   // Draws a key if none was given.
   RequestId request_id();
 

@@ -141,6 +141,12 @@ Reply Client::read_feed(FeedRead read) {
   });
 }
 
+Reply Client::list_consumers(Duration timeout) {
+  return parts_->block_on([&](Callback done) {
+    client::list_consumers(std::bind_front(&Client::submit, this), timeout, std::move(done));
+  });
+}
+
 Reply Client::acknowledge(const api::FeedReceipt& receipt, Duration timeout) {
   return parts_->block_on([&](Callback done) {
     client::acknowledge(std::bind_front(&Client::submit, this), receipt, timeout, std::move(done));

@@ -31,6 +31,7 @@ class Client {
   }
   // These block too. They are as in order_feed.h.
   Reply read_feed(FeedRead read);
+  Reply list_consumers(Duration timeout = kDefaultTimeout);
   Reply acknowledge(const api::FeedReceipt& receipt, Duration timeout = kDefaultTimeout);
 
   static constexpr size_t kMaxWaitingCalls = 65'536;

@@ -1,5 +1,5 @@
 // The feed of orders as one stream for the whole cluster. See docs/order-feed.md. Client has the
-// same two operations as blocking calls.
+// same operations as blocking calls.
 #pragma once
 
 #include "tessera/host/client/request.h"

@@ -323,6 +323,8 @@ class AnswerReader::Reading {
     const bool received = in_.contains("passed_from");
     api::Lineage result{order_in(in_, "package"), parts(),
                         ref_in(in_, received ? "passed_from" : "replaces"), received};
+    if (in_.contains("package_reference"))
+      result.package_reference = text(in_, "package_reference");
     if (const Value* passed = in_.if_contains("passed")) {
       result.passed = places_in(passed->as_object());
       result.passed_total = number(passed->as_object(), "total");
