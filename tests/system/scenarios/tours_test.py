@@ -93,7 +93,7 @@ def test_a_tour_is_shown_by_its_names_and_references() -> None:
     held = cluster("hold", "tour", "--buyer", 8, "--best", 1, "--date", "rome").stdout
     promise("name: rome" in held, held)
     dates = cluster.json("availability", "tour")["dates"]
-    promise([(one["name"], one["total"]["sold"], one["total"]["held"]) for one in dates]
+    promise([(one["name"], one["sold"], one["held"]) for one in dates]
             == [("oslo", 2, 0), ("rome", 2, 1)], dates)
     parts = cluster.json("order", "tour", package)["parts"]
     promise([one["name"] for one in parts] == ["oslo", "rome"], parts)
@@ -102,7 +102,7 @@ def test_a_tour_is_shown_by_its_names_and_references() -> None:
             == [(package, "buyer-7")] * 2, rows)
 
     def lag() -> int:
-        return int(cluster.json("feed", "list")["consumers"][0]["lag"]["records"])
+        return int(cluster.json("feed", "list")["consumers"][0]["unread_records"])
 
     promise(lag() == 3, "the package and its two parts")
     page = cluster.json("feed", "read", "warehouse")
