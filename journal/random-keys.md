@@ -68,6 +68,49 @@ The rows are not like for like. But the lists arrive at 13 million keys a second
 - **That arrays of the exact size waste no memory.** All shards grow in step, and left holes in each of the allocator's size classes.
 - **That a target has nothing of an arriving event.** The heir stores refusals for an event that it has not heard of. Their bundles would have had the copy's numbers, so it now drops them first. This was found by reading.
 
+## Bringing it onto 0.4.0
+
+The design above was built on 0.3.0, and was first released in 0.5.0, with format 6. In between, 0.4.0 had gained readers of stored results that knew only rows.
+
+| What 0.4.0 had | What it needed |
+|---|---|
+| A retiring group hands its refusals to group 0 | It unpacks each page of a bundle into one streak a key, so the step is unchanged |
+| An event that has only refusals leaves memory, and is loaded at its next write | The index is loaded with it |
+| Listing a quiet event's keys costs no walk through a busy one's | A period links the keys of each bundle |
+| A row that comes twice replaces the first | The same, so that format 5 keeps its bytes. A test compares the store, a copy and a bequest with a checksum that 0.4.0's code gave |
+| Other threads read ahead for old retries | Only the index knows a key's page, so they ask it under a lock, which the apply thread takes only to add. Pages lie in blob files, which RocksDB now caches |
+
+Asking the apply thread to find the pages was rejected, since it is waiting for the disk just when they are needed.
+A cache of our own for pages that were read ahead was rejected too: a reader's view may be from before a drop, and bundles' numbers are used again after one, so a result would have depended on it.
+
+The drop before a copy, under "Wrong guesses", covered only the dates that were in memory. A date that had left memory with its refusals made the target throw. Each date is now cleared when its first item comes.
+
+These are from `service_speed` on the same VM, at a load of 20 to 170, in µs of processor time for a request. The short runs took turns, three times each. The long ones ran once.
+
+| | 0.4.0 | Bundles |
+|---|---|---|
+| 3 million keys, one event | 3.4, 3.5, 3.7 | 1.0, 1.3, 1.2 |
+| 3 million keys, 10,000 events | 4.9, 6.7, 6.9 | 2.9, 3.8, 3.2 |
+| 10 million counters, one event | 0.54, 0.78, 0.73 | 0.51, 0.70, 0.66 |
+| 100 million keys, one event: the first, fifth and last ten million | 3.5, 9.1, 27.0 | 1.4, 1.4, 1.1 |
+| Resident after 30 and 100 million (MiB) | 1,144 and 1,414 | 844 and 1,152, which is 4.6 bytes for each further key |
+| On the disk after 100 million (MiB) | 9,764 | 3,654 |
+| Moving an idle event with 2 million keys between two groups of one: seconds of processor time at the source and the target, once | 23.3 and 8.8 | 3.4 and 2.9 |
+
+## A bound on the memory
+
+None of this was built, and the figures are arithmetic. The index is only a cache of the bundles' lists, and replicas need not agree on it, so each option keeps format 6.
+An hour at 400,000 keys a second is 1.44 billion keys, which take about 6.5 GB now. One new key in 760 then costs a read.
+
+| Option | Memory for that hour | Price |
+|---|---|---|
+| Let go of an idle event's index, and load it at its next key | No less for one busy show | That write waits 30 to 50 ns for each stored key, unless the read-ahead loads the index |
+| Keep fewer bits of each fingerprint | At least 3 GB, since a bundle's number takes 12 bits | Each bit doubles the reads for new keys |
+| **Keep the newest bundles' index in memory. Write the older part to a local file, sorted by fingerprint, behind one filter of a fixed size** | As chosen: 1 GiB gives 6 bits a key | An old retry takes two reads. At that hour's end about 6% of new keys take one, with a Bloom filter. At 2 GiB that is 0.4% |
+
+The last is the only true bound. Its file would be no part of the state, so moves and snapshots would not carry it, and a start could rebuild it from the lists.
+Its reads are too many for the apply thread, so the read-ahead would have to run all the time once the filter is crowded. As "The floor" says, the cost of a key must grow if the memory does not.
+
 ## Not done
 
 - Memory grows until an event is archived: 2.2 GB in an hour at 160,000 keys a second.

@@ -16,6 +16,6 @@ A move fails once its rounds have not shrunk for 10 s. But that time began only 
 | Pausing a move while its group sheds | The balancer moves events because their group sheds, so it would never relieve one |
 | Shipping keys in sorted blocks that the target stores whole | Not built. It changes the pieces and the stored results, and only raises the load at which this begins |
 
-Neither was tried.
+Neither was tried then. Since format 6 keys are stored and shipped in [bundles](../random-keys.md), and a move takes about a fifth of the processor time.
 
 **Tests.** `SlowMoveScripts.ALongRoundThatGainsNothingEndsTheMove` for the fix. `busy_move.moving_an_event_with_random_keys_sheds_no_calls` is expected to fail. On a busy machine it showed in 18 runs of 20, but also in 3 of 8 without the move.
