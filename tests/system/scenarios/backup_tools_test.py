@@ -82,7 +82,7 @@ def test_a_single_backup_is_encrypted():
     back_up(*key, "--scratch", "scratch", groups=2)
     stored = files_under([Path("saved")])
     promise(stored and all(b"buyer-1" not in path.read_bytes() for path in stored), "it is plain")
-    promise(not any(Path("scratch").iterdir()) and not any(Path().glob("saved.*")), "a copy is left")
+    promise(not any(Path("scratch").iterdir()) and not any(Path().glob("saved.*")), "a copy stays")
     done = tessera("verify-backup", "saved", check=False)
     promise(done.returncode == 1 and "Give its key" in done.stderr, done)
     tessera("restore", "saved", "new", *key, "--group", addresses(0, 1, 2),

@@ -183,6 +183,9 @@ def test_it_copies_only_what_is_new_outlasts_a_full_disk_and_forgets_an_erased_p
     assert is_stored(payloads[0])
     cluster("event", "erase-payload", "gala", "ord_1")
     promise(within(200, lambda: not is_stored(payloads[0])), "an erased payload stays")
+    cluster.stop("backup")
+    follow(cluster)  # So that there is a point before the newest.
+    next_point(cluster)
     cluster.stop()
     restored, _ = restore("restored", 1, 2)
     promise(len(references(restored, "gala")) == 40 and is_stored(payloads[1]), "orders are lost")
@@ -226,8 +229,8 @@ def test_it_refuses_a_cluster_that_has_not_switched():
     """Such a group's replicas may be of a release that does not tell when it has wiped a file."""
     cluster = Cluster.up(groups=2, replicas=1, flags=("--log-format", 5))
     follow(cluster)
-    promise(within(scenario.PATIENCE_S, lambda: points(cluster) or "upgrade finish" in said(cluster))
-            and not points(cluster), said(cluster))
+    eventually(lambda: points(cluster) or "upgrade finish" in said(cluster), "its first round")
+    promise(not points(cluster), said(cluster))
     promise(cluster.processes.pop("backup").wait(scenario.PATIENCE_S) == 1, said(cluster))
     cluster("upgrade", "finish")
     follow(cluster)

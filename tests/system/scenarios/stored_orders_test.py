@@ -60,8 +60,8 @@ def test_the_orders_of_a_series_and_its_dates_are_listed_as_they_are_exported():
     listed = [json.loads(line) for line in lines]
     promise(len(listed) == len(exported) == 4, listed)
     for order in listed:
-        promise(any(one.get("seats") == order.get("seats") and one.get("parts") == order.get("parts")
-                    and one["order"] == order["order"] for one in exported), (order, exported))
+        promise(any(all(one.get(field) == order.get(field) for field in ("order", "seats", "parts"))
+                    for one in exported), (order, exported))
 
 
 @known_issue

@@ -88,7 +88,7 @@ config::Group PortLeases::lease_group(size_t replicas) {
     return {std::move(names)};
   }
   throw std::runtime_error(
-      fmt::format("too few ports are free from {} to {}: each group takes {} in a row",
+      fmt::format("no free ports from {} to {}: each group takes {} in a row",
                   range_.first, range_.second, kBlockPorts));
 }
 
