@@ -90,19 +90,25 @@ def test_a_tour_is_shown_by_its_names_and_references() -> None:
     create_tour(cluster)
     cluster("feed", "add", "warehouse")
     package = sell_package(cluster, 7)
-    held = cluster("hold", "tour", "--buyer", 8, "--best", 1, "--date", "rome").stdout
+
+    def named(*words: object) -> str:  # A command does without the names if they are slow to come.
+        return str(eventually(lambda: "rome" in (text := cluster(*words).stdout) and text, words))
+
+    held = named("hold", "tour", "--buyer", 8, "--best", 1, "--date", "rome", "--key", "once")
     promise("name: rome" in held, held)
-    dates = cluster.json("availability", "tour")["dates"]
+    dates = json.loads(named("availability", "tour", "--json"))["dates"]
     promise([(one["name"], one["sold"], one["held"]) for one in dates]
             == [("oslo", 2, 0), ("rome", 2, 1)], dates)
-    parts = cluster.json("order", "tour", package)["parts"]
+    parts = json.loads(named("order", "tour", package, "--json"))["parts"]
     promise([one["name"] for one in parts] == ["oslo", "rome"], parts)
     rows = list(csv.DictReader(cluster("event", "export", "oslo").stdout.splitlines()))
     promise([(one["package"], one["package_reference"]) for one in rows]
             == [(package, "buyer-7")] * 2, rows)
 
     def lag() -> int:
-        return int(cluster.json("feed", "list")["consumers"][0]["unread_records"])
+        listed = eventually(lambda: not (one := cluster.json("feed", "list"))["unread_groups"]
+                            and one, "every group's answer")
+        return int(listed["consumers"][0]["unread_records"])
 
     promise(lag() == 3, "the package and its two parts")
     page = cluster.json("feed", "read", "warehouse")
