@@ -14,7 +14,8 @@ json::DateNames DateNames::at_hand(const std::vector<api::EventId>& dates) const
   return names;
 }
 
-void DateNames::find(std::vector<api::EventId> dates, std::function<void(json::DateNames)> found) {
+void DateNames::find(std::vector<api::EventId> dates,
+                     const std::function<void(json::DateNames)>& found) {
   const Instant now = os::now();
   if (entries_.size() > kMaxDates) entries_.clear();
   const bool due =

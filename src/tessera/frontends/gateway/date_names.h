@@ -12,7 +12,7 @@ class DateNames {
   DateNames(Backend& backend, const Silences& silences) : backend_(backend), silences_(silences) {}
 
   // The dates are of one series, and ascend. It may call back at once.
-  void find(std::vector<api::EventId> dates, std::function<void(json::DateNames)> found);
+  void find(std::vector<api::EventId> dates, const std::function<void(json::DateNames)>& found);
 
  private:
   // A rename shows after this long. Until then, the crowd's reads cost group 0 nothing.

@@ -18,8 +18,8 @@ class WaitingRoom {
   enum Reach : uint8_t { kStranger = 2, kUsual = 6, kUrgent = 7 };
 
   struct Place {
-    http::Claim of_all;
-    http::Claim of_group;
+    http::Claim of_all{nullptr};
+    http::Claim of_group{nullptr};
   };
 
   explicit WaitingRoom(size_t bytes) : bytes_(bytes), all_(bytes) {
