@@ -50,15 +50,20 @@ TEST_F(OrdersFeed, EachRecordHasItsOrderAsItWasThen) {
   get<api::OrderChanged>(api::ChangeOrder{
       .order = 1, .give_up = {{{3, 1}}}, .hold = better, .pass = {{{1, 1}}}, .to = 2});
   note(RecordKind::kExchanged, 1);
-  expected.back().order.lineage = {};  // The transfer comes afterwards.
   note(RecordKind::kTaken, 2);
-  note(RecordKind::kTransferred, 1);
   note(RecordKind::kReceived, 3);
+  buy(hold(1, {20, 4}));
+  note(RecordKind::kPurchased, 4);
+  get<api::OrderChanged>(
+      api::ChangeOrder{.order = 4, .give_up = {{{20, 1}}}, .pass = {{{21, 1}}}, .to = 2});
+  note(RecordKind::kTransferred, 4);
+  note(RecordKind::kReceived, 5);
+  get<api::OrderChanged>(api::ChangeOrder{.order = 4, .pass = {{{22, 1}}}, .to = 2});
+  note(RecordKind::kTransferred, 4);
+  note(RecordKind::kReceived, 6);
   seats().save_image();
   get<api::Refunded>(api::CancelEvent{});
-  note(RecordKind::kRefunded, 1);
-  note(RecordKind::kRefunded, 2);
-  note(RecordKind::kRefunded, 3);
+  for (api::OrderId order = 1; order <= 6; ++order) note(RecordKind::kRefunded, order);
   ASSERT_EQ(status(api::ErasePayload{1}), api::Status::kOk);
   EXPECT_EQ(unread(), expected);
 

@@ -313,10 +313,10 @@ struct EventPage {
 
 enum class RecordKind : uint8_t {
   kPurchased,
-  kRefunded,     // Also by a change without a hold, and by cancelling.
+  kRefunded,     // Also by cancelling, and by a change that only gives places up.
   kExchanged,    // It has given up places for a hold. Of a package: a hold has joined it.
   kTaken,        // The new order that an exchange's hold has become.
-  kTransferred,  // It has passed tickets on.
+  kTransferred,  // It has passed tickets on, in a change that was no exchange of its places.
   kReceived,     // The new order of those tickets.
   // The event's records between `previous` and this one are void. If the event is kCatalogue, whole
   // events may be gone.

@@ -32,6 +32,12 @@ bool count_only_new(api::Standing& total, api::Standing so_far) {
   return true;
 }
 
+// Of the old order's one record, if the change gives places up.
+api::RecordKind kind_of_record(const api::ChangeOrder& command) {
+  if (command.hold) return api::RecordKind::kExchanged;
+  return command.to ? api::RecordKind::kTransferred : api::RecordKind::kRefunded;
+}
+
 int64_t signed_count_of(const api::Places& places) {
   return static_cast<int64_t>(count_of(places));
 }
@@ -132,7 +138,7 @@ api::OrderChanged TiedWrite::change(const api::ChangeOrder& command, OrderNumber
     event_.commit_freeing(
         now_,
         record::RefundedTied{number, command.give_up, state.revision_of(first_hold), channel,
-                             /*by_exchange=*/there != nullptr},
+                             kind_of_record(command)},
         first_hold);
   }
   if (there != nullptr) {
@@ -151,7 +157,8 @@ api::OrderChanged TiedWrite::change(const api::ChangeOrder& command, OrderNumber
             ? record::Sold{first_hold, command.pass, state.orders().count() + 1}
             : write_to(event_).prepare_sale(first_hold, command.pass, command.reference);
     const api::Lineage lineage{.from = from, .received = true};
-    event_.commit(now_, record::Passed{number, *command.to, sold, lineage});
+    event_.commit(now_, record::Passed{number, *command.to, sold, lineage,
+                                       /*after_refund=*/repacked.refunded.places > 0});
     changed.passed = event_.id_of(sold.order);
   }
   if (repacked.refunded.places > 0 || repacked.added) repack(package, repacked);

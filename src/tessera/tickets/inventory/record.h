@@ -159,7 +159,7 @@ struct RefundedTied {
   api::Places places;
   api::Revision revision = 0;
   ChannelId channel = kGeneralSale;  // The seats join it, unless it is the general sale.
-  bool by_exchange = false;
+  api::RecordKind kind = api::RecordKind::kRefunded;  // For the feed of orders.
 };
 
 // Tickets leave one order for a new one, and stay sold.
@@ -169,6 +169,7 @@ struct Passed {
   api::BuyerId buyer = 0;
   Sold sold;
   api::Lineage lineage;
+  bool after_refund = false;  // By the same change, which is one edit of the old order.
 };
 
 // Ends the sale, and refunds every order. The releases follow, as records of their own.

@@ -121,8 +121,7 @@ std::vector<api::Channel> EventState::listed_channels() const {
 }
 
 void EventState::apply(UnixMs time, const record::RefundedTied& tied) {
-  note_edit(time, tied.order,
-            tied.by_exchange ? api::RecordKind::kExchanged : api::RecordKind::kRefunded);
+  note_edit(time, tied.order, tied.kind);
   if (tied.channel != kGeneralSale) {
     if (!ties().listed_channels) ties_->listed_channels = listed_channels();
     for (const api::SeatRun run : tied.places.seats) stock_.set_channel(run, tied.channel);
@@ -131,7 +130,7 @@ void EventState::apply(UnixMs time, const record::RefundedTied& tied) {
 }
 
 void EventState::apply(UnixMs time, const record::Passed& passed) {
-  note_edit(time, passed.from, api::RecordKind::kTransferred);
+  if (!passed.after_refund) note_edit(time, passed.from, api::RecordKind::kTransferred);
   const api::Places& places = passed.sold.places;
   Order& old = orders_[passed.from];
   old.gone = joined(std::move(old.gone), places);
