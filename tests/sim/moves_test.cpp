@@ -35,6 +35,8 @@ TEST(MoveSeeds, ASeriesMovesWholeWhileItsDatesChange) {
   for (uint64_t seed = 1; seed <= 60; ++seed)
     EXPECT_EQ(run_move_seed(seed, 0, Plot::kSeries).violation, std::nullopt) << seed;
   EXPECT_TRUE(reached("date joins a move late"));
+  // The answer to a date's archiving is lost, and the series' totals are read before the repeat.
+  EXPECT_EQ(run_move_seed(1237, 0, Plot::kSeries).violation, std::nullopt);
 }
 
 TEST(MoveSeeds, AConsumerGetsEveryOrderAmidMovesBackupsAndRetirements) {

@@ -25,6 +25,7 @@ class Model {
     return std::ranges::any_of(live_,
                                [time](auto sale) { return sale.second->has_holds_at(time); });
   }
+  [[nodiscard]] bool is_live(api::EventId event) const { return live_.contains(event); }
   // Also for an Archive that took effect without an answer.
   void archive(api::EventId event);
 

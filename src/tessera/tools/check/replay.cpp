@@ -17,7 +17,8 @@ using api::Status;
 
 class Replay {
  public:
-  Replay(Inquiry& inquiry, Foresight foresight) : inquiry_(inquiry), foresight_(foresight) {}
+  Replay(Inquiry& inquiry, Foresight foresight)
+      : inquiry_(inquiry), foresight_(std::move(foresight)) {}
 
   void run(Merge steps) {
     Verdict& verdict = inquiry_.verdict;
@@ -63,15 +64,37 @@ class Replay {
     return rewound;
   }
 
+  // A repeat of an Archive gets event_archived, so the Archive's own position may be lost. Whether
+  // such an Archive may have reached one of those events before the call.
+  [[nodiscard]] bool may_follow_archive(const Recorded& call, const auto& is_one_of_those) const {
+    return std::ranges::any_of(foresight_.unanswered_archives_us, [&](const auto& archive) {
+      return archive.second <= call.ended_us && is_one_of_those(archive.first);
+    });
+  }
+
+  // A series' totals may lack a date that the model has yet to hear the end of.
+  [[nodiscard]] bool may_lack_a_date(const Model& model, const Recorded& call) const {
+    return api::is_series(call.event) && holds<api::ReadAvailability, api::Command>(call.command) &&
+           may_follow_archive(call, [&](api::EventId event) {
+             return api::is_date(event) && model.is_live(event);
+           });
+  }
+
   bool check_answer(Model& model, const Recorded& call) {
     ++inquiry_.verdict.checked;
-    // A repeat of an Archive gets event_archived, so the Archive's own position may be lost.
-    if (call.got(Status::kEventArchived) && foresight_.unanswered_archive_us <= call.ended_us)
+    const auto covers_call = [&](api::EventId event) {
+      return event == call.event || event == api::tenant_of(call.event);
+    };
+    if (call.got(Status::kEventArchived) && may_follow_archive(call, covers_call))
       model.archive(call.event);
     expected_.clear();
     Writer(expected_).put(model.apply(call));
     if (call.result_is_digest ? decode<Checksum>(call.result) == checksum_of(expected_)
                               : std::ranges::equal(call.result, expected_)) {
+      return true;
+    }
+    if (may_lack_a_date(model, call)) {
+      --inquiry_.verdict.checked;
       return true;
     }
     const bool decodes = call.result_is_digest || decode<api::Result>(call.result);

@@ -138,8 +138,9 @@ class Join {
                                "got id_reused, but no try of its ID got a result");
       }
       if (!call->not_sent && holds<api::Archive, api::Command>(call->command)) {
-        foresight_.unanswered_archive_us =
-            std::min(foresight_.unanswered_archive_us, call->sent_us);
+        int64_t& first =
+            foresight_.unanswered_archives_us.try_emplace(call->event, INT64_MAX).first->second;
+        first = std::min(first, call->sent_us);
       }
     }
     for (const auto& [id, call] : tries) {

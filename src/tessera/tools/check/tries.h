@@ -1,6 +1,8 @@
 // Checks that each request ID took effect once, whatever number of tries it had.
 #pragma once
 
+#include <map>
+
 #include "tessera/tools/check/itinerary.h"
 #include "tessera/tools/check/merge.h"
 
@@ -23,7 +25,8 @@ struct Inquiry {
 // What the replay must know before it begins.
 struct Foresight {
   bool reads_feed = false;
-  int64_t unanswered_archive_us = INT64_MAX;  // When the first such Archive was sent.
+  // For each event with an Archive whose own answer is lost: when the first of them was sent.
+  std::map<api::EventId, int64_t> unanswered_archives_us;
 };
 
 // Takes the event's chunks of tries. Reduces the tries of each ID to the one request that took
