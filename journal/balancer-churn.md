@@ -80,6 +80,20 @@ So no run reproduced the group that got no share at all. The gain on real proces
 
 The window seems to help only once the orders are sound. The meter skipped readings in which the log had delivered nothing. It showed no gain, and was dropped.
 
+## Without the mover's window
+
+The wider window belongs to replication's flow control, which has since been rewritten, and it was not carried over. The figures above at twice the capacity had it. In the model without it, of 100 seeds:
+
+| Seeds that fail | Old rule | New rule |
+|---|---|---|
+| With stalls, few moves and an even load | 100 | 0 |
+| Even within 5 s, up to the capacity | 1 | 3 |
+| Even in the end, from 0.9 to 1.33 times the capacity | 3 | 0 |
+| Even in the end, at twice the capacity | 19 | 11 |
+| A sixth group has 0.85 of its share after 15 s, at twice the capacity | 42 | 36 |
+
+So the rule ends the churn, but [the uneven load past capacity](bugs/uneven-load-past-capacity.md) stays open.
+
 ## Wrong turns
 
 - Groups of one replica made a cheaper rig, but a useless one. On a capped link half of their failed calls timed out instead of being shed, and moves into them stood still. They timed out with the balancer off too.
