@@ -11,9 +11,10 @@ Keeping a warehouse current took 3,026 calls for each idle sweep of 3,020 events
 | A second table under each event | Rejected unbuilt. Every purchase would be encoded twice |
 | **Derive them** | An event already keeps its orders in sequence. A refund or change now also notes the few fields that it overwrites, so any order can be shown as it was at any step |
 
-So a purchase does nothing new, and the records move, are backed up and are deleted with their event. Orders from before format 4 are in the feed at no cost. Their earlier refunds left no note, so they show in the purchase.
+So a purchase does nothing new, and the records move, are backed up and are deleted with their event. Orders from before format 6 are in the feed at no cost. Their earlier refunds left no note, so they show in the purchase.
 
-Each leap of an event's numbering is a `restored` record, and the records' IDs leap with it. A restore can leap up to three times, and an event that is created after one leaps at birth, so some such records void nothing.
+Each leap of an event's numbering is a `restored` record, and the records' IDs leap with it. A restore can leap up to three times, so leaps with no order or edit between them share the last one's record.
+An event that is created after a restore leaps at birth, so its first record voids nothing.
 Events that a restore loses whole can say nothing, so group 0 gives one more record for the cluster.
 
 ## Places

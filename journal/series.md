@@ -16,6 +16,23 @@ So a first restore never gives out a lost date's ID. A later one can, about once
 No other split of the bits mends that. A date's ID must give its series' ID, which needs 31 bits of the clock and 16 for the group, and a date that leaps by the clock needs 31 more.
 To keep a number apart from all that unknown other restores gave out takes the clock, so the cure is the table of members above. It has not been built.
 
+### The IDs do not fit a signed 64-bit column
+
+A reviewer (a model) pointed out that the top bit marks them. They stay so, and the manual says to store event IDs as text, which is how the HTTP API gives them.
+
+| Option | Why not |
+|---|---|
+| Mark them with bit 62 | After a restore, ordinary IDs leap by the clock, 64 serial numbers a millisecond since 2020. They reach bit 62 in 2054, or at once on a clock that is so far ahead, and would then pass for dates. With bit 63 that is 2089 |
+| Use the serial numbers between 2^32 and the leaps | There is room for one series number a minute, so two restores within a minute would give out the same IDs |
+| Mark them in the group's 16 bits | Programs of 0.4.0 find an event's group in those bits, so they could not sell a date. Now they can |
+
+### Refusals of dates that do not exist
+
+They are stored like any event's, and leave memory when they are saved. A move and a drop first bring back every date that has stored results, by one search of the store for each.
+Keeping such dates in memory, as the first build did, would let mistaken IDs fill it.
+
+## Packages
+
 The series is an event without places. That gave it holds, deadlines, orders, references, payloads, erasure, terms, exports and leaping numbers with no new code.
 A package is a hold there and an ordinary hold in each date, all with one deadline. Nothing links their expiry: every hold that is due ends before any request of that time, and all dates stand still together.
 
@@ -31,19 +48,16 @@ An archived date stops counting against the limit. Keeping its buyers' counts wo
 | Change the order in place | Each place would need its own price, buyer and version, which all orders would pay for, and the stored orders would need a new format |
 | What an order gains or passes on becomes a new order that names it | **Chosen.** An order keeps one buyer and one revision's prices, and an exchange across dates is no special case |
 
-A ticket's version was first to be a count for each seat. That would have put a new field in the order of every seat that was ever refunded and sold again, which 0.2.0's gateways could not read.
+A ticket's version was first to be a count for each seat. That would have put a new field in the order of every seat that was ever refunded and sold again, which earlier gateways could not read.
 It would also have repeated after a restore. The order's number already rises whenever a seat changes hands, and leaps at a restore, so it is the version.
 For the same gateways, passed tickets show in the feed as `sold` without places, and not as a new kind.
+
+A change's standing counts were first differences, while a refund's are running totals. Both are now totals. That also makes a change that is repeated under a new key fail, as it does with seats.
 
 A refund to a channel begins no revision, or each would make every gateway read the manifest again. So the manifest keeps the channels as they were at its revision.
 
 Everything that links holds and orders lies in `Ties`, which an event has only once it needs one. Its records, a package's parts and an order's lineage can all gain fields.
 So ticket types can follow, and a feed of orders can tell a change's refund from a plain one.
-
-## Channels used up the amendments
-
-Each change of a channel began a revision, and each revision weighed as if it had new prices, so 12,500 of them left no room for a price. They are now counted apart, up to 100,000.
-Past the old limit, a row of past prices that repeats the one before is sent empty, which keeps the manifest's answer within its bound.
 
 ## What it costs
 
@@ -67,5 +81,6 @@ A series of 100 dates and 6 million places moved twice at 30,000 requests a seco
 ## What went wrong on the way
 
 - The model found that `same_seats` said `sold_out` for a section and tier that only added seats had. The search had asked one date's present seats, and not those that all share.
+- Adding the dates' totals to `Availability` changed the digest that replicas compare, since that encoded the whole struct. Running one random sale against both releases found it, and `Format5` now keeps that sale's checksum.
 - The first commit was checked with a test that crashed before it printed anything, and its silence was taken for a pass.
 - Two rules for restores looked a date up by its own ID, or compared IDs by age. Reading the code found both.
