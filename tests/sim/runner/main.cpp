@@ -128,7 +128,7 @@ int main(int argc, char** argv) {
   app.add_flag("--vouched-moves", options.vouched_moves, "Files go to new hosts, with a vouch");
   app.add_flag("--upgrade", options.upgrade, "Two releases are mixed, and the format is switched");
   app.add_option("--from-format", options.from_format, "Every seed begins in this one")
-      ->check(CLI::Range(unsigned{kOldestFormat}, unsigned{kPreviousFormat}))
+      ->check(CLI::Range(unsigned{tessera::kOldestFormat}, unsigned{tessera::kPreviousFormat}))
       ->needs("--upgrade");
   app.add_flag("--recordings", options.recordings, "Recorded datagrams come again after restarts");
   app.add_flag("--clocks", options.clocks, "All clocks step, and whole groups are out for seconds");

@@ -25,14 +25,6 @@ class Batch {
       return {reinterpret_cast<const char*>(this + 1), key_size};
     }
     [[nodiscard]] std::string_view value() const { return {key().end(), value_size}; }
-    // For a walk along the list. Bulk values mostly have one size, so it can guess where they are.
-    void prefetch_later() const {
-      constexpr size_t kAhead = 8;
-      const size_t size = (sizeof(Write) + key_size + value_size + 7) / 8 * 8;
-      // NOLINTNEXTLINE(performance-no-int-to-ptr): it may lie past the chunk.
-      prefetch(reinterpret_cast<void*>(reinterpret_cast<uintptr_t>(this) + kAhead * size),
-               2 * kCacheLineBytes);
-    }
   };
 
   explicit Batch(std::shared_ptr<ChunkPool> pool = std::make_shared<ChunkPool>())
