@@ -78,7 +78,7 @@ The design above was built on 0.3.0, and was first released in 0.5.0, with forma
 | An event that has only refusals leaves memory, and is loaded at its next write | The index is loaded with it |
 | Listing a quiet event's keys costs no walk through a busy one's | A period links the keys of each bundle |
 | A row that comes twice replaces the first | The same, so that format 5 keeps its bytes. A test compares the store, a copy and a bequest with a checksum that 0.4.0's code gave |
-| Other threads read ahead for old retries | Only the index knows a key's page, so they ask it under a lock, which the apply thread takes only to add. Pages lie in blob files, which RocksDB now caches |
+| Other threads read ahead for old retries | Only the index knows a key's page, so they ask it under a lock, which the apply thread takes only to add. Pages lie in blob files, which RocksDB now caches. A page is read by one of them at a time: before that, readers of the same pages filled the threads, and a page in a file that was not open yet came after four reads' time |
 
 Asking the apply thread to find the pages was rejected, since it is waiting for the disk just when they are needed.
 A cache of our own for pages that were read ahead was rejected too: a reader's view may be from before a drop, and bundles' numbers are used again after one, so a result would have depended on it.

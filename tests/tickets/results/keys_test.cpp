@@ -196,6 +196,7 @@ struct WatchedView : state::View {
 
   [[nodiscard]] std::optional<Bytes> get(const state::Key& key) const override {
     std::optional<Bytes> value = inner->get(key);
+    if (during_get) during_get();
     if (value) found.emplace_back(key.bytes()[state::Key::kEventBytes], *value);
     return value;
   }
@@ -205,6 +206,7 @@ struct WatchedView : state::View {
   }
 
   std::shared_ptr<const state::View> inner;
+  std::function<void()> during_get;
   mutable std::vector<std::pair<state::Table, Bytes>> found;
 };
 
@@ -224,6 +226,21 @@ TEST_F(KeysEverywhere, AreReadAheadWithOneReadEach) {
       }
     }
   }
+}
+
+TEST_F(ResultsTest, APageThatIsBeingReadAheadIsNotReadAgain) {
+  for (const uint64_t key : {0, 1}) send(1, key, 0);
+  age();
+  WatchedView first(backend_->view());
+  const WatchedView second(backend_->view());
+  const auto read = [&](const WatchedView& view, uint64_t key) {
+    read_ahead(view, *recorder_->page_finder(), {1, {7, key}}, /*free_form=*/true);
+  };
+  first.during_get = [&] { read(second, 1); };
+  read(first, 0);
+  EXPECT_EQ(second.found.size(), 0);
+  read(second, 1);
+  EXPECT_EQ(second.found.size(), 1);
 }
 
 TEST_F(ResultsTest, AReaderAheadMayAskWhileKeysAreAddedAndDropped) {

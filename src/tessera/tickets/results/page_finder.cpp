@@ -1,5 +1,7 @@
 #include "tessera/tickets/results/page_finder.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace tessera::results {
 
 void PageFinder::set(uint64_t event, const std::shared_ptr<const Bundles>& bundles) {
@@ -20,6 +22,20 @@ std::vector<BundlePage> PageFinder::pages_for(const Caller& key) const {
   }
   if (!bundles) return {};
   return bundles->pages_for_another_thread(key.event, hasher_.hash_of(key.client));
+}
+
+bool PageFinder::read_ahead(const state::View& view, const Caller& key) const {
+  for (const BundlePage& name : pages_for(key)) {
+    const std::array id{name.event, name.bundle, name.page};
+    if (const std::lock_guard lock(mutex_); !being_read_.insert(id).second) return true;
+    const absl::Cleanup done = [&] {
+      const std::lock_guard lock(mutex_);
+      being_read_.erase(id);
+    };
+    const std::optional<Bytes> page = view.get(name.key());
+    if (page && find_in_bundle_page(*page, key.client)) return true;
+  }
+  return false;
 }
 
 }  // namespace tessera::results

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <mutex>
 
@@ -17,11 +18,15 @@ class PageFinder {
   // Null takes the event's out.
   void set(uint64_t event, const std::shared_ptr<const Bundles>& bundles);
   [[nodiscard]] std::vector<BundlePage> pages_for(const Caller& key) const;
+  // Reads the key's page into the store's cache, unless another thread is doing so: a burst of
+  // retries shares few pages. False means that no saved bundle has the key.
+  [[nodiscard]] bool read_ahead(const state::View& view, const Caller& key) const;
 
  private:
   const ContentKey hasher_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<uint64_t, std::weak_ptr<const Bundles>> events_;
+  mutable absl::flat_hash_set<std::array<uint64_t, 3>> being_read_;
 };
 
 }  // namespace tessera::results
