@@ -67,7 +67,7 @@ def resume(story: str) -> tuple[Cluster, Facts]:
     cluster, facts = unpack(story)
     for group, replica in facts["replicas"]:
         cluster("vouch", "-g", group, "-r", replica, "--data", cluster.data(group, replica),
-                "--marks", cluster.marks(group, replica), "--yes", "--accept-loss",
+                "--marks", cluster.marks(group, replica), "--yes", "--vacated",
                 file=cluster.folder / "listed.toml")
     return cluster, facts
 

@@ -195,9 +195,9 @@ def test_a_backup_fails_while_a_written_off_event_lives_in_a_later_group():
     promise("buyer-1" in cluster("event", "export", event, file=deaf).stdout, "no order")
 
     def archive():
-        # With this file its second step, in group 0, times out.
-        cluster("event", "archive", event, "--yes", "--force", "--timeout", "1s", file=deaf,
-                check=False)
+        # A client that finds group 2 slow asks group 0, where the event is archived already.
+        cluster("event", "archive", event, "--yes", "--force", check=False,
+                file=cluster.folder / "listed.toml")
         return "event_archived" in cluster("event", "where", event, "--json", file=deaf,
                                            check=False).stdout
 
