@@ -67,7 +67,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Why the balancer churned | [balancer-churn](balancer-churn.md) |
 | What log time does when clocks that were ahead are set right | [log-time](log-time.md) |
 | How to keep a hold from ending early | [holds-stand-still](holds-stand-still.md) |
-| What the CSV import refuses | [manifest-import](manifest-import.md) |
+| What the CSV import refuses | [manifest-import](manifest-import.md), [importer-asks](importer-asks.md) |
 | How an addition avoids selling a seat twice | [whole-venue](whole-venue.md) |
 | How to get payloads off the disk | [erasure](erasure.md) |
 | How archiving knows what the operator has seen | [archive-guard](archive-guard.md) |
@@ -92,6 +92,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Why a proof that stayed behind on a machine does not count | [stale-proofs](stale-proofs.md) |
 | How to keep any number of old copies from acting | [lines-of-stays](lines-of-stays.md) |
 | Where a container keeps its mark and its proof | [containers](containers.md) |
+| How a copy shows that its log is whole | [end-block](end-block.md) |
 | When set-aside files may go | [set-aside-files](set-aside-files.md) |
 | How a forgotten vote is kept from counting twice | [late-votes](late-votes.md) |
 | Why random seeds missed their time limits | [slow-seeds](slow-seeds.md) |
@@ -124,6 +125,8 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | How the clients for TypeScript and Python batch, retry and make keys | [web-clients](web-clients.md) |
 | How its memory is bounded | [gateway-memory](gateway-memory.md) |
 | HTTP/2, batches, overload and public maps | [gateway-http2](gateway-http2.md) |
+| Who gives way at a full gateway, over HTTP/2 and in batches | [ranks-in-http2-and-batches](ranks-in-http2-and-batches.md) |
+| Which calls may wait for a silent group | [waiting-for-groups](waiting-for-groups.md) |
 | How keys are rotated, and how tokens get scopes | [keys-and-tokens](keys-and-tokens.md) |
 
 ## Tests and tools
@@ -148,6 +151,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | What did d131133 measure? | [figures-of-d131133](figures-of-d131133.md) |
 | Which figures did the manual of 0.2.0 give? | [figures-of-0.2.0](figures-of-0.2.0.md) |
 | What did the fixes of 0.2.0 cost? | [cost-of-the-fixes](cost-of-the-fixes.md) |
+| Where does the time go in 0.4.0? | [time-at-0.4.0](time-at-0.4.0.md) |
 | What limits one machine? | [one-machine](one-machine.md) |
 | What does an hour under faults show? | [an-hour](an-hour.md) |
 | Where does a replica's processor time go? | [processor-time](processor-time.md) |
@@ -186,6 +190,10 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 
 | Bug | In |
 |---|---|
+| After a call-off, two groups sold one event | [call-off-lets-two-groups-sell-one-event](bugs/call-off-lets-two-groups-sell-one-event.md) |
+| A date's stored refusals were lost | [a-dates-refusals-were-lost](bugs/a-dates-refusals-were-lost.md) |
+| Archiving named no consumers of the feed | [archiving-without-consumers](bugs/archiving-without-consumers.md) |
+| Two releases stored a series' refusal under different keys | [series-filed-by-name-before-the-switch](bugs/series-filed-by-name-before-the-switch.md) |
 | An exchange that took effect was called not done (partly open) | [retry-meets-an-archived-date](bugs/retry-meets-an-archived-date.md) |
 | A key without a draw ran twice across the switch | [key-without-a-draw-runs-twice](bugs/key-without-a-draw-runs-twice.md) |
 | Seats on opposite sides were sold as a pair | [opposite-sides-are-sold-as-a-pair](bugs/opposite-sides-are-sold-as-a-pair.md) |
