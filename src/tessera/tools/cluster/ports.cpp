@@ -87,9 +87,8 @@ config::Group PortLeases::lease_group(size_t replicas) {
     }
     return {std::move(names)};
   }
-  throw std::runtime_error(
-      fmt::format("no free ports from {} to {}: each group takes {} in a row",
-                  range_.first, range_.second, kBlockPorts));
+  throw std::runtime_error(fmt::format("no free ports from {} to {}: each group takes {} in a row",
+                                       range_.first, range_.second, kBlockPorts));
 }
 
 std::vector<config::Group> PortLeases::lease_groups(size_t groups, size_t replicas) {
