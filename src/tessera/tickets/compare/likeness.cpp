@@ -1,6 +1,5 @@
 #include "tessera/tickets/compare/likeness.h"
 
-#include <unicode/normalizer2.h>
 #include <unicode/uchar.h>
 #include <unicode/utf8.h>
 
@@ -9,6 +8,7 @@
 #include <utility>
 
 #include "tessera/base/check.h"
+#include "tessera/tickets/compare/normalizers.h"
 
 namespace tessera::compare {
 namespace {
@@ -85,8 +85,7 @@ bool is_settled(UChar32 letter) {
 
 void append_folded(const icu::UnicodeString& text, Letters& out) {
   UErrorCode error = U_ZERO_ERROR;
-  const icu::Normalizer2* normalizer = icu::Normalizer2::getNFKDInstance(error);
-  TESSERA_CHECK(normalizer != nullptr);
+  const icu::Normalizer2* normalizer = normalizers().nfkd;
   const icu::UnicodeString folded =
       normalizer->normalize(normalizer->normalize(text, error).foldCase(), error);
   TESSERA_CHECK(U_SUCCESS(error));

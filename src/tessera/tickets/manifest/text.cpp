@@ -6,13 +6,13 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <unicode/bytestream.h>
-#include <unicode/normalizer2.h>
 #include <unicode/uchar.h>
 #include <unicode/utf8.h>
 
 #include <algorithm>
 
 #include "tessera/base/check.h"
+#include "tessera/tickets/compare/normalizers.h"
 
 namespace tessera::manifest {
 namespace {
@@ -45,8 +45,7 @@ std::string folded(std::string_view word) {
   std::string plain;
   icu::StringByteSink<std::string> sink(&plain);
   UErrorCode error = U_ZERO_ERROR;
-  const icu::Normalizer2* normalizer = icu::Normalizer2::getNFKCCasefoldInstance(error);
-  TESSERA_CHECK(normalizer != nullptr);
+  const icu::Normalizer2* normalizer = compare::normalizers().nfkc_casefold;
   normalizer->normalizeUTF8(0, word.substr(0, kMaxWordedBytes), sink, nullptr, error);
   if (plain.ends_with('.')) plain.pop_back();
   return plain;
@@ -98,8 +97,7 @@ std::string as_counted(std::string_view label) {
 std::string appearance(std::string_view label) {
   if (std::ranges::all_of(label, absl::ascii_isascii)) return std::string(label);
   UErrorCode error = U_ZERO_ERROR;
-  const icu::Normalizer2* normalizer = icu::Normalizer2::getNFCInstance(error);
-  TESSERA_CHECK(normalizer != nullptr);
+  const icu::Normalizer2* normalizer = compare::normalizers().nfc;
   std::string form;
   return normalizer->normalize(icu::UnicodeString::fromUTF8(label), error)
       .findAndReplace(u"\u00A0", u" ")
