@@ -23,6 +23,7 @@ def test_their_retries_get_the_first_answers():
     calls = []
     for name, (heading, cells) in columns.items():
         first = venue(heading, cells)
+        grown = first + venue("", cells, "B")
         Path(f"{name}.csv").write_text(first)
         calls += [("POST", f"/v1/imports?name={name}", first, f"create-{name}"),
                   ("POST", f"/v1/imports?name={name}-grown", first, f"create-{name}-grown"),
