@@ -135,10 +135,7 @@ void Admission::set_pace(Duration commit_time, size_t clients, wire::Grant& gran
   // measured, or it would swing.
   const double used = sends_per_s_ / context_.settings.bodies_per_s;
   busy_part_ = std::clamp(busy_part_ * std::pow(used, 1.0 / 16), 0.5, 1.0);
-  auto shared = std::chrono::duration_cast<Duration>(fair * busy_part_);
-  // An operator who has chosen a rate gets just that rate.
-  if (context_.settings.bodies_per_s == Settings{}.bodies_per_s)
-    shared = std::min(shared, shortened(fair));
+  const auto shared = std::chrono::duration_cast<Duration>(fair * busy_part_);
   // Beside a slow commit a longer wait costs little, and bodies would pile up behind it.
   const Duration gap =
       std::max(std::min(shared, longest), std::min(commit_time / 8, Shedding::kShedAfter));

@@ -43,11 +43,6 @@ class Admission {
 
   [[nodiscard]] double sends_per_s() const { return sends_per_s_; }
   [[nodiscard]] double bytes_per_s() const { return bytes_per_s_; }
-  // What to make of the longest gap between batches. A group without a queue has the time for twice
-  // as many. As a queue builds up the gap grows by as much, so a full group has its cheapest pace.
-  [[nodiscard]] Duration shortened(Duration longest) const {
-    return std::min(longest / 2 + smooth_queue_, longest);
-  }
 
  private:
   // The queue at the quorum's slowest member, or on the way into the leader.

@@ -60,8 +60,7 @@ Duration Sequencer::entry_gap(const consensus::Leader& leader) const {
   const double load =
       admission_.bytes_per_s() / std::max<size_t>(settings.thin_above_bytes_per_s, 1);
   const auto gap =
-      std::min(std::chrono::duration_cast<Duration>(settings.entry_gap * std::max(2 * load, 1.0)),
-               admission_.shortened(12 * settings.entry_gap));
+      std::chrono::duration_cast<Duration>(settings.entry_gap * std::clamp(2 * load, 1.0, 12.0));
   // Slow commits must not fill the repliers' queues with small entries.
   return std::max(gap, std::min(leader.commit_time() / 32, settings.heartbeat));
 }
