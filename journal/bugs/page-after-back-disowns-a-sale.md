@@ -17,3 +17,6 @@ So the reload read stale storage. The likely cause is that the cached page's pro
 
 No script can mend that copy, so the page is now served with `Cache-Control: no-store`, which keeps it out of the cache. The reload stays for browsers that cache such pages anyway.
 The test goes both ways, and signs out too. It no longer proves that the cache was used, since it is not.
+
+That test failed once in 20 on a crowded machine. With the message printed, 2 of 80 returns said "This tab was copied or reopened" with the right order, and the storage had no note of the page that had left.
+So a browser may skip `pagehide` on the way to another site. The page's words are then cautious and true, and the test takes them for that way alone.

@@ -50,7 +50,11 @@ class PageTruth(PageTest):
             self.see("#message", f"Bought: order {order}, {total}")
             self.back_twice()
             self.see("#live", "on sale")
-            self.see("#message", f"Bought: order {order}, {total}")
+            # A busy browser may end a page that leaves for another site before its last handler
+            # has run. The next page then tells of the same sale as one from before it reopened.
+            self.see("#message", f"order {order}, {total}")
+            beginnings = ("Bought: ", *["This tab was copied or reopened"] * (host == "localhost"))
+            self.assertTrue(self.find("#message").text.startswith(beginnings))
         self.elsewhere(page, host)
         self.press("#sign-out")
         eventually(lambda: self.browser.execute_script(
