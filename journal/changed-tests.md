@@ -351,3 +351,41 @@ One expected failure could fail by chance, and was mended before it landed. Its 
 | `Stays.MovedFilesMayOverrule...` goes by the pledge | It follows the wider rule and checks both sides of it |
 | `sale_cli` expects exit 3, not 2, for an archiving under a reused name | It is as strict, for the new outcome |
 | The other expected failures that were turned round, and steps that moved into helpers | They are as strict or stricter |
+
+## Since 0.4.0, for 0.5.0
+
+A second reader (a model), which made none of the changes, read each line that was changed or removed since cd0e6771 in a test, the simulator's harness, the checker,
+the lint script or CI. It went by the diff, and ran only the importer's dry runs. The verdicts are from before any repair.
+The merge of fc98a52f brought no longer limit, lighter load or smaller set of seeds, and undid no repair of a test.
+
+### Weaker
+
+| Test | Change | Verdict |
+|---|---|---|
+| `older_groups`: `no_event_leaves...`, `the_switch_leaves_out...` | The move times out, where a ban refused it | Rightly retold, since only a running 0.3.0 gets as far as the ban. But logged entries still do, and no test now notices if `Arrivals::start` ignores a ban. That is needless: `enrolment_test` can send the steps |
+| `previous_hosts.two_old_hosts...` | The old hosts run 0.4.0, which outbids nobody | Rightly retold, with the same promise and a longer hold. But no test now starts on files that 0.3.0 has outbid, which the constructor of `Stays` must undo. That is needless: `stays_test` can store such a stay |
+| The checker, on a series' availability | It accepts any answer from the sending of a date's archiving whose answer is lost, until that date says `event_archived` | No record that 0.4.0 could make is affected, and the answer does not count as checked. It is wider than it must be: only the model's answer without that date needs to pass. No wrong history tests the bounds |
+| The checker, on a date's reservation | It accepts any refusal of a free name | Only for dates, whose series may be older than the record. It is wider than it must be where the record has the series |
+| The importer's `Wordings` and `Rivals` | Deleted with the word lists. `Unread` and `Aisles` replace them | Rightly dropped for a caller who names no column: 49 files of those tests, or like them, are all refused (run). One who pastes the printed flag now loads a line `1` to `7` with `Aisle after` = `4`, or a row whose seats all say `Aisle seat` = `Y`, without an aisle (run). 0.4.0 refused both, and no test records this |
+| `Venues.HaveExactlyTheirAislesOrAreRefused` | Only a file that states its runs must load | As strict about false pairs, with the same seeds. It asks less of what loads, as the importer now promises |
+| `MovingDemand.AGroupThatIsAdded...` | An expected failure for three seeds of ten, with a floor | Weaker than in fc98a52f, whose cure was left out. 0.4.0 had no such test, and the known issues say it |
+
+### As strict, stricter, or rightly dropped
+
+| Test | Change | Verdict |
+|---|---|---|
+| `previous_hosts.a_move_that_is_called_off_late...` | Its peers keep stays, so the originals wait and the copies bring the sale back | A peer without stays is rightly dropped: such a run is now ignored, which `IgnoresAPeerThatStatesNoReadiness` asserts. The faults and the promise are the same |
+| `older_groups`, `unheard`, `write_offs`, `older_imports`, `previous_moves` | They go on from folders that 0.3.0 left, most after `vouch --vacated` | Rightly retold, with the same assertions but for the ban. The vouch only makes the unpacked mark count, and no assertion is about it. Retries through a gateway of 0.3.0 went with that program |
+| `unheard`, on the first upgraded follower | Its peers cannot reach group 0, and the event comes after the receipt | As strict. The follower's receipt is still the only one |
+| `write_offs.under_the_previous_release...` | The group retires by itself | It follows 0.4.0. Another test asserts the backup's hint |
+| `previous_release`, `switch`, the simulator's upgrades | They begin in format 5, and still in 4 and 3 | Stricter. Six expected failures among the scenarios of the previous release now must pass |
+| `older_data`, `monitoring` | No notice for a caller of 0.2.0, and no old names of metrics | Rightly dropped with the code. That caller is still never served |
+| `MovingDemand.AtTwiceTheCapacity...` | All ten seeds must pass, and seed 13 is the expected failure | Stricter, with the same limits |
+| `page_truth_test` | Back also goes through another site and a sign-out. The countdown stops in a real outage, and not when the link is cut | Stricter. It no longer demands that the browser's cache was used, which the page now forbids. Every text that the clerk sees is still asserted |
+| The checker's record, and its joining of tries | A call with one try has no ID, and long records are joined in parts | The rules are unchanged, and every wrong history must be caught both ways. A lost archiving excuses only its own event |
+| `memory_test.unfinished_bodies` | At most 500 peers may go unrefused, where the 501st had to be refused | The same bound, without an order among threads |
+| `memory_test.stalled_viewers` | It allows twice as many connections as peers | The same load and limit. The default is higher still |
+| `PlantedMoveBug`, `elsewhere_stored` | The search begins at seed 71 | The same 2,000 seeds |
+| `PeriodTest` | It runs for bundles and rows, and looks for the forgotten key in place of counting | As strict for callers |
+| `gateway.examples_test` | Python's and TypeScript's examples moved to `tests/clients` | As strict, but no longer under the sanitizers |
+| `payload_damaged` is 500, new routes may be repeats, `ignore=note`, renamed calls, steps that moved into functions | They follow the code | As strict |
