@@ -369,6 +369,7 @@ The merge of fc98a52f brought no longer limit, lighter load or smaller set of se
 | The importer's `Wordings` and `Rivals` | Deleted with the word lists. `Unread` and `Aisles` replace them | Rightly dropped for a caller who names no column: 49 files of those tests, or like them, are all refused (run). One who pastes the printed flag now loads a line `1` to `7` with `Aisle after` = `4`, or a row whose seats all say `Aisle seat` = `Y`, without an aisle (run). 0.4.0 refused both, and no test records this |
 | `Venues.HaveExactlyTheirAislesOrAreRefused` | Only a file that states its runs must load | As strict about false pairs, with the same seeds. It asks less of what loads, as the importer now promises |
 | `MovingDemand.AGroupThatIsAdded...` | An expected failure for three seeds of ten, with a floor | Weaker than in fc98a52f, whose cure was left out. 0.4.0 had no such test, and the known issues say it |
+| `page_truth_test`, after Back through another site | After a failure, it also accepts "This tab was copied or reopened" with the right order and amount | Acceptable. The way that 0.4.0 tested is as strict, and a denied sale or a stale receipt still fails. But the clerk is warned needlessly, which belongs in the known issues |
 
 ### As strict, stricter, or rightly dropped
 
