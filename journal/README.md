@@ -91,6 +91,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | How a replica proves that its disk is its newest | [proof-in-memory](proof-in-memory.md) |
 | Why a proof that stayed behind on a machine does not count | [stale-proofs](stale-proofs.md) |
 | How to keep any number of old copies from acting | [lines-of-stays](lines-of-stays.md) |
+| How to move a replica, and recover a group (a design) | [recover](recover.md) |
 | Where a container keeps its mark and its proof | [containers](containers.md) |
 | How a copy shows that its log is whole | [end-block](end-block.md) |
 | When set-aside files may go | [set-aside-files](set-aside-files.md) |
