@@ -19,6 +19,8 @@ What is left above that is `totals`, `splits` and `remarks`, which guard columns
 | A file with standing places states its total | Not built. A plain file must load with no flag, and most have a floor |
 | `--ignore` may name a column that is read | Rejected. The flag would then change the reading, and would have to be part of a request's identity. As it is, a retry may add it |
 
+At first, columns such as `Block` needed no flag, since they part seats, and neither did `X` or `ID`. An outside tester (a model) put `yes` under `Block`, and the seat went on sale. Now the first kind needs the flag, and the second passes only with numbers.
+
 **What it costs.** A caller who pastes the flag unread now sells a seat marked `Killed`, which 0.4.0 refused. The refusal shows such cells, and the manual says so in bold.
 
 **Retries.** 0.4.0 parted seats by `Aisle after`, so the event's manifest is one that no reading of this release gives, and a retry was refused as a bad file.

@@ -471,7 +471,7 @@ TEST(Headings, AVagueOneDisplacesNoRun) {
     EXPECT_EQ(runs_of(text, as_advised(text)), "1 2 3") << text;
   }
   EXPECT_EQ(runs_of("No.,Block,Section,Row,Seat,Seats,End\n8,x,S,A,1,2,North\n9,x,S,A,2,2,North",
-                    ignoring({"No.", "Seats", "End"})),
+                    ignoring({"No.", "Block", "Seats", "End"})),
             "1 2");
   EXPECT_SAYS("No.,Section,Row,Number of seats\n7,S,A,3", "the header has no seat column");
 }

@@ -24,9 +24,9 @@ TEST(Neighbours, SeatsOfTwoBlocksSidesOrLevelsStayApart) {
     return heading + ";Section;Row;Seat\nx;S;A;1\nx;S;B;1\nX;S;A;2\ny;S;A;3\ny;S;A;4\nx;S;B;2";
   };
   for (const char* heading : {"Block", "Side", "Level", "Floor no", "Zone name", "Area (map)"}) {
-    EXPECT_EQ(runs_of(with(heading)), "1 2|3 4|1 2") << heading;
+    EXPECT_EQ(runs_of(with(heading), ignoring({heading})), "1 2|3 4|1 2") << heading;
     // A retry must still find what 0.3.0 made of it.
-    const Import import = import_csv(with(heading), {.default_price = 100});
+    const Import import = import_csv(with(heading), ignoring({heading}));
     EXPECT_EQ(import.older_readings, std::vector{load(with("Note"))}) << heading;
   }
   EXPECT_EQ(runs_of(with("Door"), ignoring({"Door"})), "1 2 3 4|1 2");

@@ -41,6 +41,8 @@ TEST(Unread, AColumnThatCouldChangeTheSaleIsRefusedInAnyWords) {
            "From,To,From 2,To 2\nS,A,1,3,8,9",
            "From,To,Aisle after\nS,A,1,7,4",
            "Seat,Status\nS,A,1,Open\nS,A,2,Blocked",
+           "Seat,Block\nS,A,1,no\nS,A,2,yes",
+           "Seat,X\nS,A,1,\nS,A,2,blocked",
            "Seat,For sale\nS,A,1,Yes\nS,A,2,No",
            "Seat,Stairs after\nS,A,1,Y\nS,A,2,",
            "Capacity,Section2,Capacity2\nFloor,,50,Lawn,70",
@@ -131,6 +133,7 @@ TEST(Aisles, ARowThatHintsAtOneMustStateItsRunsEvenIfTheColumnIsIgnored) {
                                             {"Gangway", "1 1 2 2"},
                                             {"Seats from aisle", "0 1 1 0"},
                                             {"Aisle left,Aisle right", "Y,N N,Y Y,N N,Y"},
+                                            {"Aisle left,Aisle right", "Y, ,Y Y, ,Y"},
                                             {"Seat type", "Window Aisle Aisle Standard"},
                                             {"Notes", " aisle  "},
                                             {"Side", "Wall Aisle Aisle Wall"},
@@ -154,6 +157,12 @@ TEST(Aisles, TheRunColumnOrALineForEachSideSettlesThem) {
   EXPECT_EQ(runs_of(singles("Run,Aisle seat", {"a,Y", "a,N", "a,Y"}), ignoring({"Aisle seat"})),
             "1 2 3");
   EXPECT_SAYS(singles("Run,Tier", {"-,Aisle", "-,Aisle"}), "hints at an aisle");
+}
+
+// A known issue.
+TEST(Aisles, SomeThatAnIgnoredColumnMarksAreExpectedToAdjoin) {
+  EXPECT_EQ(runs_of(run_with("Aisle after\nS,A,1,4,2"), ignoring({"Aisle after"})), "1 2 3 4");
+  EXPECT_EQ(runs_of(singles("Aisle seat", {"Y", "Y", "Y"}), ignoring({"Aisle seat"})), "1 2 3");
 }
 
 TEST(Aisles, WhatAWholeRowSharesIsNoHint) {

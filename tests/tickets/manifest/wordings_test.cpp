@@ -15,7 +15,8 @@ TEST(Wordings, ARunThatCouldBeShorterIsRefused) {
 
 TEST(Wordings, APartOfTheVenueMayHaveALongerName) {
   for (const char* heading : {"Left/Right", "L/R", "House side", "Sub-block", "Subsection"})
-    EXPECT_EQ(runs_of(singles(heading, {"L", "L", "R", "R"})), "1 2|3 4") << heading;
+    EXPECT_EQ(runs_of(singles(heading, {"L", "L", "R", "R"}), ignoring({heading})), "1 2|3 4")
+        << heading;
   EXPECT_EQ(runs_of(singles("Box office code", {"a", "b"}), ignoring({"Box office code"})), "1 2");
 }
 

@@ -29,7 +29,8 @@ void AisleHints::add(const Line& line, bool is_settled) {
   }
   // What all the row's seats share, as "Entry aisle" = "3", marks no place in it.
   std::string cells;
-  for (const Line::Cell& cell : line.about_aisles) cells += fmt::format("{}\n", cell.text);
+  for (const Line::Cell& cell : line.about_aisles)
+    cells += fmt::format("{}\n{}\n", cell.heading, cell.text);
   const Checksum sum = checksum_of(bytes_of(cells));
   if (!line.about_aisles.empty()) heading_ = quoted(line.about_aisles.front().heading);
   if (last_cells_.value_or(sum) != sum) hint_ = heading_;

@@ -258,7 +258,6 @@ class Table {
   struct Unread {
     size_t at = 0;
     std::optional<size_t> watched;  // Its number in `unread_`.
-    bool is_part = false;           // As in Columns::parts, so it is read for a single seat.
     bool is_about_aisles = false;
   };
 
@@ -277,21 +276,17 @@ class Table {
                                   quoted(heading)));
       }
       if (columns.meanings[at]) continue;
-      unread_columns_.push_back({at, unread_.watch(heading, at),
-                                 std::ranges::binary_search(columns.parts, at),
-                                 mentions_an_aisle(heading)});
+      unread_columns_.push_back({at, unread_.watch(heading, at), mentions_an_aisle(heading)});
     }
   }
 
   void note_unread_cells(const std::vector<std::string>& cells, Line& line) {
-    for (const auto& [at, watched, is_part, is_about_aisles] : unread_columns_) {
+    for (const auto& [at, watched, is_about_aisles] : unread_columns_) {
       if (at >= cells.size() || cells[at].empty()) continue;
       const std::string& heading = header_.headings[at];
       if (is_about_aisles || mentions_an_aisle(cells[at]))
         line.about_aisles.push_back({heading, cells[at]});
-      // A data frame numbers its lines in a column without a heading.
-      if (!watched || (heading.empty() && is_number(cells[at]))) continue;
-      if (!is_part || !is_one_seat(line)) unread_.add(*watched, cells[at], line.number);
+      if (watched) unread_.add(*watched, cells[at], line.number);
     }
   }
 

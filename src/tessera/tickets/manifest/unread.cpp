@@ -8,10 +8,10 @@
 namespace tessera::manifest {
 namespace {
 
-// These only say where to draw a seat, or what another system calls it.
+// Numbers under these only say where to draw a seat, or count the lines.
 constexpr std::string_view kHarmless =
     "x y z xpos ypos posx posy xcoord ycoord xcoordinate ycoordinate seatx seaty coordinates "
-    "lat lon lng latitude longitude angle rotation id uuid guid line index";
+    "lat lon lng latitude longitude angle rotation id line index";
 constexpr size_t kMaxExamples = 3;
 
 // The heading's words, which need no escaping in a shell's single quotes or in a list with commas.
@@ -35,18 +35,23 @@ bool UnreadColumns::is_ignored(std::string_view heading, size_t at) const {
 }
 
 std::optional<size_t> UnreadColumns::watch(std::string_view heading, size_t at) {
-  if (heading == "#" || among(kHarmless, letters_of(heading)) || is_ignored(heading, at))
-    return std::nullopt;
+  if (is_ignored(heading, at)) return std::nullopt;
   std::string name = flag_name_of(heading, at);
   const size_t column = std::ranges::find(watched_, name, &Watched::name) - watched_.begin();
-  if (column == watched_.size())
-    watched_.push_back({name, heading.empty() ? name : quoted(heading)});
+  if (column < watched_.size()) return column;
+  // A data frame numbers its lines under no heading.
+  const bool may_have_numbers =
+      heading.empty() || heading == "#" || among(kHarmless, letters_of(heading));
+  watched_.push_back({name, heading.empty() ? name : quoted(heading), may_have_numbers});
   return column;
 }
 
 void UnreadColumns::add(size_t column, std::string_view cell, size_t line) {
   std::vector<std::string>& examples = watched_[column].examples;
   if (examples.size() == kMaxExamples || cell.empty()) return;
+  if (watched_[column].may_have_numbers &&
+      cell.find_first_not_of("0123456789+-.,; ") == std::string_view::npos)
+    return;
   if (first_line_ == 0) first_line_ = line;
   if (std::string shown = quoted(cell); std::ranges::count(examples, shown) == 0)
     examples.push_back(std::move(shown));
@@ -55,7 +60,7 @@ void UnreadColumns::add(size_t column, std::string_view cell, size_t line) {
 void UnreadColumns::finish(Import& import) const {
   std::vector<std::string> columns;
   std::vector<std::string_view> names;
-  for (const auto& [name, heading, examples] : watched_) {
+  for (const auto& [name, heading, may_have_numbers, examples] : watched_) {
     if (examples.empty()) continue;
     columns.push_back(fmt::format("{} (with {})", heading, fmt::join(examples, ", ")));
     names.emplace_back(name);

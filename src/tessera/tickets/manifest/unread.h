@@ -15,7 +15,7 @@ class UnreadColumns {
 
   // Whether the caller has named the column with this heading, which is the `at`th from 0.
   [[nodiscard]] bool is_ignored(std::string_view heading, size_t at) const;
-  // Returns the column's number for `add`, or nothing if it need not be asked about.
+  // Returns the column's number for `add`, or nothing if it is ignored.
   std::optional<size_t> watch(std::string_view heading, size_t at);
   void add(size_t column, std::string_view cell, size_t line);
   // Notes one doubt for all that have something in them, with the flag that would settle it.
@@ -25,6 +25,7 @@ class UnreadColumns {
   struct Watched {
     std::string name;  // As `--ignore` takes it.
     std::string heading;
+    bool may_have_numbers = false;
     std::vector<std::string> examples;
   };
 
