@@ -19,6 +19,8 @@ Without that word, a move of a whole cluster could never be called off, because 
 
 **What it costs.** A replica that was behind when an event left is refused with `--accept-loss`, even if a peer with the move would have been elected.
 
-**What stays open** is known issue 75: group 0 forgets the events that its copies created elsewhere, and a group that the cluster file lacks is not asked.
+**A hole in the first version.** An outside tester (a model) moved the event from 0 to 1 to 2, and retired group 1. No group that answered had an arrival from 0. Now a later arrival from any group that is not asked refuses too.
+
+**What stays open** is known issue 75: an event that came to the copies ends in no group, since a group lists no departures. Group 0 also forgets the events that its copies created elsewhere, and a group that the cluster file lacks is not asked.
 
 `called_off_events_test.py` has the story, its control, the silent group, and the expected failure.

@@ -68,6 +68,15 @@ class PageTruth(PageTest):
     def test_so_it_does_after_back_through_another_site(self) -> None:
         self.sell_around_visits_to("localhost")
 
+    def test_a_page_that_missed_its_farewell_is_expected_to_doubt_its_own_sale(self) -> None:
+        self.open(self.sale, self.event)
+        self.press("#hold-best")
+        self.press("#buy")
+        self.see("#message", "Bought: order ord_1")
+        self.browser.execute_script("addEventListener('pagehide', () => localStorage.clear())")
+        self.browser.refresh()
+        self.see("#message.bad", "bought before that, as order ord_1")
+
     def test_the_countdown_goes_on_while_only_the_link_is_cut(self) -> None:
         relay = self.enterContext(relay_to(self.sale.url))
         self.open(Caller(relay.url, self.sale.token), self.event)

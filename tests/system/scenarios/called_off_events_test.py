@@ -6,12 +6,13 @@ from rig import Cluster
 from scenario import eventually, known_issue, promise
 
 
-def two_groups():
-    cluster = Cluster.init(2, 3, log_bytes=16 << 20, balance="off")
+def with_gala_in_group_0(groups=2):
+    cluster = Cluster.init(groups, 3, log_bytes=16 << 20, balance="off")
     originals = [Machine(cluster, place) for place in range(3)]
     for machine in originals:
         cluster.data(0, machine.place).rename(machine.data)
-        cluster.start(1, machine.place)
+        for group in range(1, groups):
+            cluster.start(group, machine.place)
     bring_up(*originals)
     cluster.wait_ready()
     create(cluster, "gala", group=0)
@@ -29,7 +30,6 @@ def move_gala(cluster, to):
 
 def run_on_copies(cluster, originals, work):
     """Follows the runbook, does the work, and leaves the copies vacated."""
-    first_file = cluster.file.read_text()
     stop(*originals)
     for original in originals:
         original("vacate")
@@ -41,9 +41,11 @@ def run_on_copies(cluster, originals, work):
     cluster.wait_ready()
     work()
     stop(*copies)
-    for copy in copies:
+    for copy, original in zip(copies, originals):
         copy("vacate")
-    cluster.file.write_text(first_file)
+        cluster.file.write_text(cluster.file.read_text().replace(copy.address, original.address))
+    for original in originals:
+        original.get_file()
 
 
 def call_off(original, *flags):
@@ -51,7 +53,7 @@ def call_off(original, *flags):
 
 
 def test_it_is_refused_once_the_copies_have_given_an_event_away():
-    cluster, originals = two_groups()
+    cluster, originals = with_gala_in_group_0()
     run_on_copies(cluster, originals, lambda: move_gala(cluster, to=1))
     for original in originals:
         # The operator's word does not outweigh a group that answers.
@@ -60,8 +62,22 @@ def test_it_is_refused_once_the_copies_have_given_an_event_away():
                 f"it says: {done.stdout}{done.stderr}")
 
 
+def test_so_it_is_if_the_event_left_through_a_group_that_has_retired():
+    cluster, originals = with_gala_in_group_0(groups=3)
+
+    def work():
+        move_gala(cluster, to=1)
+        move_gala(cluster, to=2)
+        cluster("group", "retire", 1)
+
+    run_on_copies(cluster, originals, work)
+    done = call_off(originals[0])
+    promise(done.returncode != 0 and "moved to group 2 after these files end" in done.stderr,
+            f"it says: {done.stdout}{done.stderr}")
+
+
 def test_it_is_taken_if_the_event_left_before_the_replicas_moved():
-    cluster, originals = two_groups()
+    cluster, originals = with_gala_in_group_0()
     move_gala(cluster, to=1)
     sell(cluster)
     commit = max(original.metric("commit_index") for original in originals)
@@ -76,7 +92,7 @@ def test_it_is_taken_if_the_event_left_before_the_replicas_moved():
 
 
 def test_a_silent_group_must_be_named():
-    cluster, originals = two_groups()
+    cluster, originals = with_gala_in_group_0()
     stop(*originals)
     cluster.stop(*((1, replica) for replica in range(3)))
     originals[0]("vacate")
@@ -88,10 +104,19 @@ def test_a_silent_group_must_be_named():
 
 @known_issue
 def test_it_is_refused_once_the_copies_have_created_an_event_elsewhere():
-    cluster, originals = two_groups()
+    cluster, originals = with_gala_in_group_0()
     run_on_copies(cluster, originals, lambda: create(cluster, "matinee", group=1))
     promise(call_off(originals[0]).returncode != 0,
             "the catalogue may forget an event that still sells")
+
+
+@known_issue
+def test_it_is_refused_once_an_event_has_come_to_the_copies():
+    cluster, originals = with_gala_in_group_0()
+    move_gala(cluster, to=1)
+    run_on_copies(cluster, originals, lambda: move_gala(cluster, to=0))
+    promise(all(call_off(original).returncode != 0 for original in originals),
+            "the event may end in no group")
 
 
 scenario.main()

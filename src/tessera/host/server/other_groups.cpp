@@ -17,7 +17,7 @@ std::optional<api::GroupInfo> arrivals_in(client::Client& client, GroupId group,
 
 std::runtime_error event_has_left(const api::Arrival& arrival) {
   return std::runtime_error(fmt::format(
-      "evt_{} moved to group {} after these files end, so with them two groups would sell its "
+      "evt_{} moved to group {} after these files end, so with them two groups could sell its "
       "seats. Use files that ran later: after a move of replicas, move the copies back. If all "
       "such files are lost, restore a backup",
       arrival.event, arrival.to));
@@ -39,16 +39,20 @@ void check_no_event_has_left(const Options& options, UnixMs log_time,
   if (groups.size() == 1) return;
   client::Client client(
       {.cluster = options.cluster, .keys = options.keys, .role = KeyKind::kOperator});
+  // An event from a group that is not asked, such as one that has retired, may have come there
+  // from this one.
+  const auto is_asked = [&](size_t group) {
+    return group != options.group && group < groups.size() && !groups[group].retired;
+  };
   for (size_t group = 0; group < groups.size(); ++group) {
-    if (group == options.group || groups[group].retired) continue;
+    if (!is_asked(group)) continue;
     for (uint64_t after = 0;;) {
       const std::optional<api::GroupInfo> info = arrivals_in(client, group, after);
       if (!info && std::ranges::count(stopped, group) == 0) throw group_is_silent(group);
       if (!info || info->page.empty()) break;
       for (const api::Arrival& arrival : info->page) {
         // Its floor is the log time at which the event stopped selling in its former group.
-        if (arrival.from == options.group && arrival.floor > log_time)
-          throw event_has_left(arrival);
+        if (arrival.floor > log_time && !is_asked(arrival.from)) throw event_has_left(arrival);
       }
       after = info->page.back().number;
     }
