@@ -164,3 +164,55 @@ Each retells their part's tests. Plant these bugs: three unproven fences, an ign
 - Disks carried to other hosts need `--accept-loss`. So does a repeat whose earlier newcomers have died.
 - The minute for 1 GB is unmeasured.
 - Known issue 12 and the fault on XFS need fixes of their own.
+
+## Holes that a second reader (a model) found
+
+These come from reading the code, and none was run. R is the recovered group. S and T are others.
+
+### Sales lost, or sold twice
+
+1. **A ruling erases an unrelated event.** S is frozen towards a silent T, at epoch e. R forwards with that word, and `settle_in` sets `entered` to e + 1.
+   S sends `Inquire`, R answers "arrived", and S deletes the only copy.
+   *Repair:* `Rule` carries the stakes' highest `entered`, apart from the epoch.
+2. **An unseen generation is overwritten without the flag.** A lossy recovery fences only A. Generation 1 sells, and moves an event to S. B to E boot, and an operator with an old file recovers from them.
+   Four count, and none knows a charter, so nothing is settled. Generation 1 fences itself, its sales vanish, and both R and S sell the event.
+   *Repair:* the survey asks the other groups for R's `Whereabouts`, and treats that as a charter. A generation lists its ancestors, and one that meets a non-descendant stops both.
+3. **Stale originals count.** Under 0.4.0, four places moved by `vouch`, one at a time, without `vacate`. The originals keep their marks and incarnations, so recovering from them passes as lossless. A cloned machine also counts twice.
+   *Repair:* count places, let a later stay disqualify any fence, and survey the names that other groups know.
+4. **Two settlers destroy the last copy.** An event goes from R to S, the catalogue notes it, and both groups lose that part. R drops its whole copy, since the highest word names S. S has none, and archives the event.
+   *Repair:* drop only once another group shows a whole copy or an archive. Otherwise the newest whole copy anywhere becomes the home.
+5. **A waiting group opens itself.** `note_restore` clears `waits`. Recover a waiting R with loss while group 0 writes it off. A creation that was reserved there now succeeds in both.
+   *Repair:* keep `waits`.
+6. **The feed deletes real orders.** An unsettled R puts off only sales, and `note_restore` leaps at its first fresh entry. So its stale copy of an event that now lives in S gives `restored`.
+   The consumer deletes S's orders, which never come again.
+   *Repair:* put off every request for a tenant, feed pages and backups too.
+
+### Numbers used twice
+
+7. **A lost creation.** R created an event and sold `ord_1`, both in the lost part. The catalogue cannot tell that from "only reserved", so nothing is reported, and a retried creation sells `ord_1` again.
+   `note_created` would leap, but needs the catalogue's newest ID, which the offline build lacks.
+   *Repair:* Reopen logs that ID. Report such events as possibly lost.
+8. **A thaw outside R.** An event arrived from S in the lost part, and was amended. S thaws it. `settle_in` leaps neither revisions nor positions, which `restore` leaves to the whole group. So revisions repeat, and positions can fall.
+   *Repair:* `Rule` calls `leap_revisions`, and raises `lead` by the clock.
+
+### Stuck
+
+9. **Format 6 is out of reach.** A machine of S dies for good, with its address, before the switch. The switch needs every voter's pledge, and `replace` needs the switch. R's settlement then waits for S too.
+   *Repair:* keep today's emptying of a place in format 5.
+10. **A lost retirement.** Group 3 retires and deletes its data. Group 0 loses that part, and waits for 3's bar for ever. `write_off` refuses a group that has begun.
+    *Repair:* under `--accept-loss`, close the groups that the cluster file marks as retired, and write off waiting ones.
+11. **A late `PutFence`.** Only a higher charter refuses it. So a duplicate fences its own founder, and a slow operator fences replicas that joined a later generation and hold no charter.
+    *Repair:* a charter must exceed the holder's generation. A repeat changes nothing.
+12. **Fenced machines never return.** Recover in place, and stop after two fences. The repeat finds a leader, skips to 6, and succeeds with three voters. Machines that were silent likewise boot into a fence.
+    *Repair:* a fenced holder that hears a leader naming its address rejoins. Step 6 checks every place.
+13. **Step 5 cannot be repeated.** In place, three holders set their files aside, and lose power before writing the identity. Those files never count, so an intact group needs `--accept-loss`. An empty newcomer has no mark, so it never counts either.
+    *Repair:* install by one rename. A newcomer's fence serves as its mark.
+14. **`restore` keeps bars.** A backup copies R before a recovery, and S after it. The restored S bars R for good, and its `Whereabouts` fence R.
+    *Repair:* `restore` clears generations, bars and `Whereabouts`.
+
+### Claims, the issue, and simplifications
+
+- The feed does need a new record. The one without an `event` follows group 0's own `leapt_at`, which R's loss leaves unchanged.
+- Beyond the admitted gaps, `replace` cannot move a group of one, since it empties the only place. Dates' IDs can still repeat (known issue 76). Nothing shows that the source shrinks.
+- Drop "three proven", and always require four. That removes proofs that follow fences. It costs the flag when two machines are gone.
+- Log `Rule` in pages, or thousands of tenants will spend the minute.
