@@ -53,8 +53,12 @@ def store(tickets: tessera.Client, sql: Any, record: FeedRecord) -> None:
 
 
 def storable(value: Any) -> Any:
-    """A reference may have a zero character, which PostgreSQL refuses."""
-    return value | {"reference": value["reference"].replace("\0", "\ufffd")}
+    """Callers' text may have a zero character, which PostgreSQL refuses."""
+    if isinstance(value, dict):
+        return {storable(name): storable(field) for name, field in value.items()}
+    if isinstance(value, list):
+        return [storable(item) for item in value]
+    return value.replace("\0", "\ufffd") if isinstance(value, str) else value
 
 
 def main(consumer: str, database_url: str) -> None:

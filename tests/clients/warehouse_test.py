@@ -106,7 +106,7 @@ class Warehouse(ClusterTest):
                  ["event"] for town in ("Oslo", "Rome")]
         parts = [{"event": date} | floor(2) for date in dates]
         hold = post(f"events/{tour}/packages", {"buyer": "1", "parts": parts})["hold"]
-        post(f"events/{tour}/holds/{hold}/purchase", {"reference": "package"})
+        post(f"events/{tour}/holds/{hold}/purchase", {"reference": "zero \0, text \\u0000"})
         post(f"events/{dates[0]}/cancel", {"event": dates[0]})
         return [tour, *dates]
 
@@ -118,6 +118,9 @@ class Warehouse(ClusterTest):
                 exported |= {(event, order["order"]): order for order in orders}
                 after = orders[-1]["order"]
         self.assertEqual({event for event, _ in exported}, set(events))
+        for order in exported.values():
+            order |= {name: order[name].replace("\0", "\ufffd")
+                      for name in ("reference", "package_reference") if name in order}
         eventually(lambda: exported == {
             (event, order["order"]): order
             for event, order in self.query("SELECT jsonb_build_array(event, body) FROM orders")})
