@@ -199,6 +199,17 @@ class Tour(ClusterTest):
         self.assertIn(held["hold"], self.cli("hold", tour, "--buyer", 1, "--date", oslo, "--date",
                                              rome, "--best", 1, "--same-seats", "--key", "once"))
 
+    def test_so_can_a_refused_package_of_a_series_that_has_granted_none(self) -> None:
+        tour, oslo = self.tour(1)
+        self.sale.post(f"{EVENTS}/{oslo}/holds", {"buyer": "2", "seats": seats(1)})
+        body = {"buyer": "1", "parts": [{"event": oslo, "seats": seats(1)}]}
+        refused = self.sale.post(f"{EVENTS}/{tour}/packages", body, "once")
+        self.assertEqual(refused.problem, (409, "conflict", "not_done"))
+        self.archive(oslo)
+        with self.gateway() as (fresh, _):
+            self.assertEqual(fresh.post(f"{EVENTS}/{tour}/packages", body, "once").text,
+                             refused.text)
+
     def test_a_cancelled_date_refunds_its_orders_once_and_sells_no_more(self) -> None:
         tour, oslo, rome = self.tour(2)
         order, other = self.buy(oslo, 1, 1, 2), self.buy(rome, 1, 1)

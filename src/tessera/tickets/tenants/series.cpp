@@ -67,10 +67,9 @@ void Tenant::link(Show& show) {
   if (&show == &own_) dates_->series.own = &show.seats_->state();
 }
 
-// A gateway needs them to read a package's retry, and to write its stored answer.
+// A gateway needs them to read a package's retry, and to write its stored answer, even a refusal.
 void Tenant::keep_labels(const Show& date) const {
   if (&date == &own_ || !date.seats_ || !own_.seats_) return;
-  if (own_.seats_->state().holds().issued() == 0) return;
   const inventory::Event& seats = *date.seats_;
   const api::PackedManifest labels{
       seats.state().revision() == 0 ? seats.first_layout().packed : seats.packed_manifest()(),
