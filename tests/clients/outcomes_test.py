@@ -159,7 +159,13 @@ class Outcomes(unittest.TestCase):
     @for_each_kind
     def test_no_call_takes_all_places_unless_it_says_so(self, kind: str) -> None:
         vague: list[dict[str, Any]] = [{}, {"all": False}, {"payload": "x"},
-                                       {"all": True, "seats": []}]
+                                       {"all": True, "seats": []},
+                                       # The drivers make a function of "()", which JSON lacks.
+                                       {"seats": "()"}, {"all": True, "seats": "()"},
+                                       {"all": True, "payload": "()"}, {"seats": [{"row": "()"}]}]
+        if kind == "node":
+            vague += [{"seats": {"toJSON": "()"}}, {"seats": [], "toJSON": "()"},
+                      {"__proto__": {"seats": []}}]
         with scripted(DONE) as gateway, start(kind, gateways=gateway.url, token="t") as client:
             for operation in "refundOrder", "releaseHold", "openChannel":
                 gateway.batches = []

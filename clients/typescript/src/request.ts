@@ -39,8 +39,10 @@ export function quote(value: unknown): string {
   if (typeof value === 'number' && !Number.isSafeInteger(value)) {
     throw new RangeError(`${value} is not a whole number below 2^53; give a string or a bigint`);
   }
-  if (value === undefined || typeof value === 'object') throw new TypeError(`${value} is no text`);
   const text = String(value);
+  if (value === undefined || typeof value === 'object' || isCode(value)) {
+    throw new TypeError(`${text} is no text`);
+  }
   return /^[\w.~-]*$/.test(text) ? text : encodeURIComponent(text);
 }
 
@@ -82,14 +84,30 @@ function encode(route: Route, places: unknown[], fields: Record<string, any>): R
     else if (name === 'prices') for (const tier in value) ask(`price.${tier}`, value[tier]);
     else ask(name, value);
   }
-  if (route.parts.length > 0) {
-    if ((body.all === true) === route.parts.some((name) => name in body)) {
-      throw new TypeError(`either give ${route.parts.join(' or ')}, or all: true for every place`);
-    }
-    delete body.all;
-  }
-  if (isJson) request.body = JSON.stringify(body);
+  if (isJson) request.body = route.parts.length > 0 ? withParts(route.parts, body) : toJson(body);
   return request;
+}
+
+// A body without parts takes every place. So this judges the text, which a `toJSON` can change.
+function withParts(parts: string[], {all, ...body}: Record<string, unknown>): string {
+  const text = toJson(body);
+  const sent = Object.keys(JSON.parse(text));
+  if ((all === true) === parts.some((name) => sent.includes(name))) {
+    throw new TypeError(`either give ${parts.join(' or ')}, or all: true for every place`);
+  }
+  return text;
+}
+
+function toJson(body: object): string {
+  return JSON.stringify(body, (name, value) => {
+    // JSON.stringify would leave the field out, and the request would then mean something else.
+    if (isCode(value)) throw new TypeError(`${name} is a ${typeof value}`);
+    return value;
+  });
+}
+
+function isCode(value: unknown): boolean {
+  return typeof value === 'function' || typeof value === 'symbol';
 }
 
 function exact(value: unknown): unknown {

@@ -40,10 +40,15 @@ async def run(name: str, places: list[Any], fields: dict[str, Any]) -> dict[str,
     return {"outcome": "done"} | ({"text": answer} if isinstance(answer, str) else answer or {})
 
 
+def with_functions(fields: dict[str, Any]) -> dict[str, Any]:
+    return {name: dict if value == "()" else value for name, value in fields.items()}
+
+
 async def main() -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(200))
     while line := await asyncio.to_thread(sys.stdin.readline):
-        outcomes = await asyncio.gather(*(run(*call) for call in json.loads(line)))
+        calls = json.loads(line, object_hook=with_functions)
+        outcomes = await asyncio.gather(*(run(*call) for call in calls))
         print(json.dumps(outcomes), flush=True)
     await run("close", [], {})
 

@@ -21,9 +21,14 @@ async function run([name, places, {timeout, ...fields}]: [string, unknown[], any
   }
 }
 
+function revive(_: string, value: unknown): unknown {
+  if (value === '()') return () => undefined;
+  return typeof value === 'string' && /^\d+n$/.test(value) ? BigInt(value.slice(0, -1)) : value;
+}
+
 async function main(): Promise<void> {
   for await (const line of require('node:readline').createInterface({input: process.stdin})) {
-    const calls = JSON.parse(line, (_, value) => typeof value === 'string' && /^\d+n$/.test(value) ? BigInt(value.slice(0, -1)) : value);
+    const calls = JSON.parse(line, revive);
     const text = JSON.stringify(await Promise.all(calls.map(run)), (_, value) => typeof value === 'bigint' ? `${value}n` : value);
     console.log(text.replace(/"(-?\d+)n"/g, '$1'));
   }
