@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 import time
+from functools import partial
 from pathlib import Path
 
 import scenario
@@ -45,6 +46,16 @@ def restored(backup, groups, site):
     cluster = Cluster(f"site-{site}")
     cluster.start_all()
     return cluster
+
+
+def switch_only_group_0(cluster):
+    # The operator hears this follower, but its leader does not.
+    unheard = (cluster.leader(1) + 1) % 3
+    drop(f"ip saddr {ip_of(1, unheard)} ip daddr 127.1.1.0/24")
+    finishing = cluster.spawn("finish", "upgrade", "finish", "--config", cluster.file,
+                              stdout=subprocess.PIPE)
+    assert b"Group 0 has switched" in finishing.stdout.readline()
+    finishing.kill()
 
 
 def test_it_switches_no_group_while_a_member_is_down_and_may_be_repeated(old=5):
@@ -94,13 +105,7 @@ def test_new_groups_and_backups_keep_to_the_clusters_format(old=5):
 
 def test_a_cluster_that_is_half_switched_sells_and_is_backed_up_but_moves_wait(old=5):
     cluster = just_upgraded(2, old)
-    # The operator hears this follower, but its leader does not.
-    unheard = (cluster.leader(1) + 1) % 3
-    drop(f"ip saddr {ip_of(1, unheard)} ip daddr 127.1.1.0/24")
-    finishing = cluster.spawn("finish", "upgrade", "finish", "--config", cluster.file,
-                              stdout=subprocess.PIPE)
-    assert b"Group 0 has switched" in finishing.stdout.readline()
-    finishing.kill()
+    switch_only_group_0(cluster)
     add_group(cluster)
     expect_formats(cluster, NEW, old, NEW)
     for source, target in ((0, 1), (1, 0)):
@@ -118,6 +123,17 @@ def test_a_cluster_that_is_half_switched_sells_and_is_backed_up_but_moves_wait(o
         for source, target in ((0, 1), (1, 0)):
             one("event", "move", f"show-{source}", "--to", target)
             assert len(one("event", "export", f"show-{source}", "--json").stdout.splitlines()) == 2
+
+
+def test_a_series_that_only_group_0_takes_has_its_name_and_an_unknown_outcome():
+    cluster = just_upgraded(2, 5)
+    switch_only_group_0(cluster)
+    create = partial(cluster.gateway(), "POST", "/v1/series", {"name": "tour", "group": 1}, "key")
+    _, early = create()
+    assert early["outcome"] == "unknown" and "upgrade finish" in early["detail"], early
+    drop()
+    cluster("upgrade", "finish")
+    assert create()[0] == 201
 
 
 def test_format_4_switches_no_group_while_a_member_is_down():

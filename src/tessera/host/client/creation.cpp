@@ -48,7 +48,8 @@ void create(Submitter& client, PackedEvent packed, Callback done) {
     reserved.encoded = {};
     const auto* entry = reserved.get<api::EventEntry>();
     if (entry == nullptr) return done(std::move(reserved));
-    const Callback finish = [reserved, done](Reply&& reply) mutable {
+    const Callback finish = [reserved, done,
+                             is_series = event->reserve.is_series](Reply&& reply) mutable {
       reply.encoded = {};
       reply.id = reserved.id;
       reserved.group = reply.group;
@@ -56,6 +57,11 @@ void create(Submitter& client, PackedEvent packed, Callback done) {
       if (reply.is(api::Status::kEventExists)) reply.stamp = reserved.stamp;
       // The name is on record, as after an earlier try.
       reply = Operation(Operation::Tries::kKeyed).after_write(std::move(reply));
+      // The manifest is valid, so group 0 has switched and the series' group has not.
+      if (is_series && reply.is(api::Status::kInvalid) && reply.cause == Cause::kAnswered) {
+        reply.outcome = Outcome::kUnknown;
+        reply.detail = "its name is reserved. Run `tessera upgrade finish`, and send this again";
+      }
       done(std::move(reply.outcome == Outcome::kDone ? reserved : reply));
     };
     client.submit(
