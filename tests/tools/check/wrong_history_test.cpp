@@ -192,6 +192,91 @@ TEST_F(WrongHistory, OneNameInTwoGroups) {
                api::EventEntry{api::event_id(2, 1), "show", {7}});
 }
 
+constexpr api::EventId kTour = api::series_id(1, 0);
+
+TEST_F(WrongHistory, DateRefusedForAReasonThatItsSeriesRulesOut) {
+  add(api::ReserveEvent{.name = "tour", .is_series = true}, api::EventEntry{kTour, "tour"},
+      api::kCatalogue);
+  const auto refuse = [this](api::EventId series, Status status) -> Try& {
+    return add(api::ReserveEvent{.name = "oslo", .series = series}, status, api::kCatalogue);
+  };
+  Try& of_an_older_series = refuse(api::series_id(2, 0), Status::kEventArchived);
+  Try& live = refuse(kTour, Status::kTooMany);
+  add(api::RetireEvent{kTour}, Status::kOk, api::kCatalogue);
+  Try& retired = refuse(kTour, Status::kEventArchived);
+  for (const auto& [call, wrong] : {std::pair(&of_an_older_series, Status::kSoldOut),
+                                    {&live, Status::kUnknownEvent},
+                                    {&live, Status::kEventArchived},
+                                    {&retired, Status::kTooMany}}) {
+    const api::Result right = call->result;
+    expect_wrong(*call, wrong);
+    call->result = right;
+  }
+}
+
+// Twelve dates of five seats, and a package that holds one seat in each of dates 1 and 4. The
+// answers to the archivings of dates 1, 2 and 3 are lost.
+class LostArchivings : public WrongHistory {
+ protected:
+  static constexpr api::DateNumber kDates = 12;
+
+  LostArchivings() {
+    add(api::CreateEvent{pack(api::series_manifest({.hold_ms = kHoldMs}))}, Status::kOk, kTour);
+    for (api::DateNumber number = 1; number <= kDates; ++number)
+      add(api::CreateEvent{pack(api::grid_manifest(1, 1, 5, 0, 100))}, Status::kOk, date(number));
+    add(api::HoldPackage{1, {{date(1), {{0, 1}}}, {date(4), {{0, 1}}}}},
+        api::Held{kFirst,
+                  {},
+                  200,
+                  kHoldMs,
+                  0,
+                  {{date(1), 100, 0, seats(0, 1)}, {date(4), 100, 0, seats(0, 1)}}},
+        kTour);
+    early_ = &add(api::ReadAvailability{}, without({}, true), kTour);
+    for (const api::DateNumber number : {1, 2, 3}) {
+      // Only a repeat is answered, and much later.
+      Try& lost = add(api::Archive{.force = true}, Status::kEventArchived, date(number));
+      lost.stamp = {position_of(index + 100, 0), time + 500};
+      lost.ended += 500ms;
+    }
+  }
+
+  static api::EventId date(api::DateNumber number) { return api::date_id(kTour, number); }
+
+  static api::Availability without(const std::set<api::DateNumber>& gone, bool package_lives) {
+    api::Availability all;
+    for (api::DateNumber number = 1; number <= kDates; ++number) {
+      if (gone.contains(number)) continue;
+      const uint32_t held = package_lives && (number == 1 || number == 4) ? 1 : 0;
+      all.dates.push_back({date(number), api::SaleState::kOpen, {5 - held, held}});
+      all.total.free += 5 - held;
+      all.total.held += held;
+    }
+    return all;
+  }
+
+  Try& read(const api::Availability& answer) { return add(api::ReadAvailability{}, answer, kTour); }
+
+  Try* early_ = nullptr;
+};
+
+TEST_F(LostArchivings, DateIsGoneBeforeItsArchivingIsSent) {
+  expect_wrong(*early_, without({2}, true));
+}
+
+TEST_F(LostArchivings, AnotherDateIsGone) {
+  expect_wrong(read(without({}, true)), without({5}, true));
+}
+
+TEST_F(LostArchivings, PackageOutlivesItsDate) {
+  expect_wrong(read(without({1, 3}, false)), without({1, 3}, true));
+}
+
+TEST_F(LostArchivings, DateComesBack) {
+  read(without({2}, true));
+  expect_wrong(read(without({2, 3}, true)), without({3}, true));
+}
+
 TEST_F(WrongHistory, RetryRunsAgain) {
   Try& retry = repeat(first_hold());
   expect_caught(Flaw::kNotOnce, [&] { retry.stamp = {position_of(index, 0), time}; });

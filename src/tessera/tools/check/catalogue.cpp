@@ -27,8 +27,7 @@ Result Catalogue::reserve(const api::ReserveEvent& command, const Result& got) {
   const api::EventEntry* known = bearer_of(command.name);
   if (known == nullptr || known->retired) {
     if (command.group && got == Result(Status::kGroupClosed)) return got;
-    // Its series may be from before the record began.
-    if (command.series != 0 && entry == nullptr) return got;
+    if (command.series != 0 && may_refuse_date(command.series, got)) return got;
     return got == Result(Status::kPlacedOtherwise) ? Status::kPlacedOtherwise : Status::kNameTaken;
   }
   const api::EventEntry& held = *known;
@@ -48,6 +47,14 @@ Result Catalogue::reserve(const api::ReserveEvent& command, const Result& got) {
   }
   if (digest == Digest{}) digest = command.digest;
   return held;
+}
+
+// The series, or some of its dates, may be from before the record began.
+bool Catalogue::may_refuse_date(api::EventId series, const Result& got) const {
+  if (const auto known = entries_.find(series); known != entries_.end())
+    return got == Result(known->second.retired ? Status::kEventArchived : Status::kTooMany);
+  return got == Result(Status::kUnknownEvent) || got == Result(Status::kEventArchived) ||
+         got == Result(Status::kTooMany);
 }
 
 Result Catalogue::retire(const api::RetireEvent& command, const Result& got) {

@@ -18,6 +18,7 @@ class Catalogue {
 
  private:
   api::Result reserve(const api::ReserveEvent& command, const api::Result& got);
+  [[nodiscard]] bool may_refuse_date(api::EventId series, const api::Result& got) const;
   api::Result retire(const api::RetireEvent& command, const api::Result& got);
   api::Result amend(const api::AmendEntry& command, const api::Result& got);
   api::Result find(const api::FindEvent& command, const api::Result& got);

@@ -12,6 +12,12 @@ constexpr size_t kMaxBufferedBytes = 16 * kMiB;
 // Shorter results stay whole, so that a wrong one can be shown.
 constexpr size_t kMaxWholeReadBytes = 64;
 
+// The model learns the catalogue's entries from answers, and which dates are archived.
+bool teaches_the_model(const Call& call) {
+  return call.event == api::kCatalogue ||
+         (api::is_series(call.event) && holds<api::Availability, api::Result>(call.result));
+}
+
 enum Flag : uint8_t {
   kWrite = 1,
   kAnswered = 2,
@@ -99,8 +105,8 @@ void Recorder::record(const Call& call) {
   const bool step = is_step(call);
   Bytes shrunk = answered ? without_payloads(call.result) : Bytes();
   ByteView result = shrunk.empty() ? call.result : ByteView(shrunk);
-  const bool as_digest = answered && !call.write && result.size() > kMaxWholeReadBytes &&
-                         call.event != api::kCatalogue;
+  const bool as_digest =
+      answered && !call.write && result.size() > kMaxWholeReadBytes && !teaches_the_model(call);
   if (as_digest) result = shrunk = encode(checksum_of(result));
   const bool needs_payload = step ? holds<api::Purchase, api::Command>(call.command) ||
                                         holds<api::ChangeOrder, api::Command>(call.command)

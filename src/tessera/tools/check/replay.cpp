@@ -65,36 +65,34 @@ class Replay {
   }
 
   // A repeat of an Archive gets event_archived, so the Archive's own position may be lost. Whether
-  // such an Archive may have reached one of those events before the call.
-  [[nodiscard]] bool may_follow_archive(const Recorded& call, const auto& is_one_of_those) const {
+  // such an Archive may have reached the call's event, or its series, before the call.
+  [[nodiscard]] bool may_follow_archive(const Recorded& call) const {
     return std::ranges::any_of(foresight_.unanswered_archives_us, [&](const auto& archive) {
-      return archive.second <= call.ended_us && is_one_of_those(archive.first);
+      return archive.second <= call.ended_us &&
+             (archive.first == call.event || archive.first == api::tenant_of(call.event));
     });
   }
 
-  // A series' totals may lack a date that the model has yet to hear the end of.
-  [[nodiscard]] bool may_lack_a_date(const Model& model, const Recorded& call) const {
-    return api::is_series(call.event) && holds<api::ReadAvailability, api::Command>(call.command) &&
-           may_follow_archive(call, [&](api::EventId event) {
-             return api::is_date(event) && model.is_live(event);
-           });
+  // Such an Archive has also taken effect if its series' availability lacks the date.
+  void archive_missing_dates(Model& model, const Recorded& call) const {
+    if (!api::is_series(call.event) || !holds<api::Availability, api::Result>(call.result)) return;
+    for (const auto& [event, sent_us] : foresight_.unanswered_archives_us) {
+      if (sent_us > call.ended_us || !api::is_date(event) || !model.is_live(event)) continue;
+      const std::optional<api::Result> got = decode<api::Result>(call.result);
+      const auto* stock = got ? std::get_if<api::Availability>(&*got) : nullptr;
+      if (stock != nullptr && std::ranges::count(stock->dates, event, &api::DateStock::event) == 0)
+        model.archive(event);
+    }
   }
 
   bool check_answer(Model& model, const Recorded& call) {
     ++inquiry_.verdict.checked;
-    const auto covers_call = [&](api::EventId event) {
-      return event == call.event || event == api::tenant_of(call.event);
-    };
-    if (call.got(Status::kEventArchived) && may_follow_archive(call, covers_call))
-      model.archive(call.event);
+    if (call.got(Status::kEventArchived) && may_follow_archive(call)) model.archive(call.event);
+    archive_missing_dates(model, call);
     expected_.clear();
     Writer(expected_).put(model.apply(call));
     if (call.result_is_digest ? decode<Checksum>(call.result) == checksum_of(expected_)
                               : std::ranges::equal(call.result, expected_)) {
-      return true;
-    }
-    if (may_lack_a_date(model, call)) {
-      --inquiry_.verdict.checked;
       return true;
     }
     const bool decodes = call.result_is_digest || decode<api::Result>(call.result);
