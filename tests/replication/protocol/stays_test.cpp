@@ -99,6 +99,19 @@ TEST_F(Stays, OfThePreviousReleaseCountOnlyWithTheDeedOfTheirLine) {
   EXPECT_EQ(log.stays(), std::vector{outbid});
 }
 
+TEST_F(Stays, ThatAnEarlierReleaseOutbidFallBackUnlessTheFilesHaveTheDeed) {
+  constexpr uint64_t kLine = uint64_t{1} << wire::Stay::kLineShift;
+  const wire::Stay outbid{0, Incarnation::kFounder, kLine + 3, 6};
+  const auto after_a_start_on = [this](std::vector<wire::Stay> saved) {
+    log.save_stays(std::move(saved));
+    const consensus::Stays stays(parts, Proof::kNewest);
+    EXPECT_EQ(stays.is_left_behind(log.stays().at(0)), log.stays().size() == 1);
+    return log.stays().at(0);
+  };
+  EXPECT_EQ(after_a_start_on({outbid}), (wire::Stay{0, Incarnation::kFounder, kLine, 0}));
+  EXPECT_EQ(after_a_start_on({outbid, outbid.deed()}), outbid);
+}
+
 TEST_F(Stays, AMoveBeginsALineOnlyWhileAllAnswerAndTellsNoDeed) {
   consensus::Stays stays(parts, Proof::kMoved);
   EXPECT_FALSE(stays.on_answer(1, answer_of(1)));

@@ -250,6 +250,17 @@ TEST_F(Enrolment, WhatFormat3StoredStaysInForceAndNoMoreIsAdded) {
   EXPECT_TRUE(moves::format_3::is_banned(known, 2, event));
   EXPECT_FALSE(moves::format_3::is_banned(known, 3, event));
   EXPECT_EQ(absent.create(), api::Result{api::Status::kGroupClosed});
+
+  // The copy is empty, so an event that is not banned gets as far as being compared.
+  const Bytes crate = encode(tenants::Item{tenants::Complete{}});
+  const auto bring = [&](api::EventId arriving) {
+    const moves::Attempt attempt{arriving, 2, 2};
+    EXPECT_EQ(witness.take(moves::Open{attempt, {}, 1000}), taken_);
+    return witness.take(moves::Piece{attempt, 0, true, crate});
+  };
+  EXPECT_EQ(bring(event), refused_);
+  EXPECT_EQ(bring(api::event_id(2, 2)),
+            api::Result{api::StepTaken{.problem = api::MoveProblem::kMismatch}});
 }
 
 }  // namespace
