@@ -371,6 +371,16 @@ The merge of fc98a52f brought no longer limit, lighter load or smaller set of se
 | `MovingDemand.AGroupThatIsAdded...` | An expected failure for three seeds of ten, with a floor | Weaker than in fc98a52f, whose cure was left out. 0.4.0 had no such test, and the known issues say it |
 | `page_truth_test`, after Back through another site | After a failure, it also accepts "This tab was copied or reopened" with the right order and amount | Acceptable. The way that 0.4.0 tested is as strict, and a denied sale or a stale receipt still fails. But the clerk is warned needlessly, which belongs in the known issues |
 
+### Repairs
+
+| What was weaker | Now |
+|---|---|
+| A ban on an arrival | `WhatFormat3StoredStaysInForce...` brings a banned event and another. It fails if `Arrivals::start` ignores the ban |
+| Files that 0.3.0 has outbid | `ThatAnEarlierReleaseOutbid...` starts on them, with the deed and without. It fails if the constructor keeps the stay |
+| A series' availability | No answer is excused. If one lacks a date whose archiving may have arrived, the model archives that date, and then the answer must match. So the record keeps these answers whole. `LostArchivings` has four wrong histories, of which three passed before |
+| A date's reservation | Only a refusal that fits what the record knows of the series passes. `DateRefusedForAReason...` has the wrong histories. A full series and a taken name stay among the checker's limits |
+| The two `AFalseAlarmIsExpected...` had no known issue | They are issue 84 |
+
 ### As strict, stricter, or rightly dropped
 
 | Test | Change | Verdict |

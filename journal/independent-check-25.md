@@ -14,6 +14,15 @@ An outside tester (a model), who wrote none of the code, worked on real processe
 | 6 | An import sold a seat whose column `Block` said `yes`. It paired two seats that were marked in different columns about aisles | Some headings pass whatever their cells say. The hint compares cells without their headings |
 | 7 | With only group 0 switched, a series for another group was not done, but had been given its ID | The catalogue reserves before the group refuses |
 
+### What was mended
+
+Each has a test that failed first.
+
+- **3.** The example cleans every string in an order. `warehouse_test` buys its package with such a reference.
+- **4.** A series keeps the labels of every archived date, since refusals are stored too. That costs one manifest for each, until the series is archived.
+- **5.** The guard judges the text that is sent, which also covers `toJSON` and `__proto__`. A function or symbol is refused in any field, at any depth. Python's encoder already refused what it cannot write, and now has the test too.
+- **7.** The outcome is `unknown`, and the detail says that the name is reserved. The same key finishes the creation after the switch.
+
 ## What held
 
 Seven runs of random calls through a gateway made about 44,000 keyed writes, alone and in batches, with random and counted keys. They had packages, changes, refunds into channels, cancellations, erasures, amendments and archivings.
