@@ -381,6 +381,9 @@ The merge of fc98a52f brought no longer limit, lighter load or smaller set of se
 | A date's reservation | Only a refusal that fits what the record knows of the series passes. `DateRefusedForAReason...` has the wrong histories. A full series and a taken name stay among the checker's limits |
 | The two `AFalseAlarmIsExpected...` had no known issue | They are issue 84 |
 
+One test changed with [find 4](independent-check-25.md), after this reading. `a_refusal_names_the_date_that_cannot_be_found` expected `event_archived` for an archived date, which only a series without a granted package gave.
+It now expects `not_in_series` with that date's ID, as the manual says, and keeps `event_archived` for an archived plain event.
+
 ### As strict, stricter, or rightly dropped
 
 | Test | Change | Verdict |

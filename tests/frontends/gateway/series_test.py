@@ -230,9 +230,13 @@ class Tour(ClusterTest):
 
     def test_a_refusal_names_the_date_that_cannot_be_found(self) -> None:
         tour, oslo, rome = self.tour(2)
-        self.archive(rome)
+        rome_id = self.sale.get(f"{EVENTS}/{rome}")["event"]
+        gala = self.create().rpartition("/")[2]
+        for event in rome, gala:
+            self.archive(event)
         with self.gateway() as (fresh, _):
-            for date, code in (rome, "event_archived"), ("nowhere", "unknown_event"):
+            for date, code in ((rome_id, "not_in_series"), (gala, "event_archived"),
+                               ("nowhere", "unknown_event")):
                 parts = [{"event": event, "seats": seats(1)} for event in (oslo, date)]
                 refusal = fresh.post(f"{EVENTS}/{tour}/packages", {"buyer": "1", "parts": parts})
                 self.assertEqual(refusal["code"], code)
