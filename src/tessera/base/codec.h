@@ -31,6 +31,7 @@
 #include <optional>
 #include <string>
 #include <type_traits>
+#include <utility>
 #include <variant>
 
 #include "tessera/base/bytes.h"
@@ -96,6 +97,18 @@ class Writer {
     uint8_t* at = stage_.data();
     ((at = put_one(at, values)), ...);
     flush(at);
+  }
+
+  // For bytes that are used at once: short ones are not copied to the buffer. It empties the buffer
+  // first. The view lasts until this writer or its buffer changes.
+  template <class... T>
+  [[nodiscard]] ByteView view_of(const T&... values) {
+    out_.clear();
+    uint8_t* at = stage_.data();
+    ((at = put_one(at, values)), ...);
+    if (out_.empty()) return {stage_.data(), at};
+    flush(at);
+    return out_;
   }
 
  private:
@@ -230,7 +243,7 @@ class Writer {
 // Reads values from untrusted bytes. After a failure it stays failed. Views point into the input.
 class Reader {
  public:
-  explicit Reader(ByteView in) : in_(in) {}
+  explicit Reader(ByteView in) : at_(in.data()), end_(in.data() + in.size()) {}
 
   template <class... T>
   [[nodiscard]] bool get(T&... values) {
@@ -238,30 +251,42 @@ class Reader {
     return ok_;
   }
 
-  [[nodiscard]] bool done() const { return ok_ && in_.empty(); }
-  [[nodiscard]] ByteView rest() const { return in_; }
+  // Reads a variant whose tag the caller has looked at, straight into the alternative that it
+  // names.
+  template <class T>
+  [[nodiscard]] bool get_alternative(T& value) {
+    uint8_t tag = 0;
+    get_integer(tag);
+    get_held(value, tag >= codec::kExtendedTag);
+    return ok_;
+  }
+
+  [[nodiscard]] bool done() const { return ok_ && at_ == end_; }
+  [[nodiscard]] ByteView rest() const { return {at_, end_}; }
 
  private:
   void fail() {
     ok_ = false;
-    in_ = {};
+    at_ = end_;
   }
 
+  // Empty after a failure.
   ByteView take(uint64_t size) {
-    if (size > in_.size()) fail();
-    const ByteView taken = in_.first(ok_ ? size : 0);
-    in_ = in_.subspan(taken.size());
-    return taken;
+    if (size > rest().size()) [[unlikely]] {
+      fail();
+      return {};
+    }
+    return {std::exchange(at_, at_ + size), size};
   }
 
   uint64_t get_varint() {
+    if (at_ != end_ && *at_ < 0x80) return *at_++;
     uint64_t value = 0;
-    for (size_t i = 0; i < in_.size() && i < 10; ++i) {
-      value |= uint64_t{in_[i] & 0x7fU} << (7 * i);
-      if (in_[i] >= 0x80) continue;
-      if (i == 9 && in_[i] > 1) break;
-      in_ = in_.subspan(i + 1);
-      return value;
+    for (int shift = 0; at_ != end_; shift += 7) {
+      const uint8_t byte = *at_++;
+      if (shift == 63 && byte > 1) break;
+      value |= uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) return value;
     }
     fail();
     return 0;
@@ -271,8 +296,9 @@ class Reader {
   void get_integer(T& value) {
     if constexpr (sizeof(T) == 1) {
       const ByteView byte = take(1);
-      if (std::same_as<T, bool> && ok_ && byte[0] > 1) fail();
-      value = ok_ ? static_cast<T>(byte[0]) : T{};
+      const bool valid = !byte.empty() && (!std::same_as<T, bool> || byte[0] <= 1);
+      if (!valid) fail();
+      value = valid ? static_cast<T>(byte[0]) : T{};
     } else {
       uint64_t wide = get_varint();
       if constexpr (std::is_signed_v<T>) wide = (wide >> 1) ^ (0 - (wide & 1));
@@ -310,7 +336,7 @@ class Reader {
   }
 
   template <class T, size_t... I>
-  void get_alternative(T& value, size_t tag, std::index_sequence<I...> /*all*/) {
+  void get_variant(T& value, size_t tag, std::index_sequence<I...> /*all*/) {
     const bool extended = tag >= codec::kExtendedTag;
     const size_t index = tag % codec::kExtendedTag;
     if (!((index == I && (get_held(value.template emplace<I>(), extended), true)) || ...)) fail();
@@ -327,7 +353,7 @@ class Reader {
     } else if constexpr (!std::is_empty_v<T>) {
       Reader fields(contents);
       boost::pfr::for_each_field(value, [&fields](auto& field) {
-        if (!fields.in_.empty()) fields.get_one(field);
+        if (!fields.rest().empty()) fields.get_one(field);
       });
       if (!fields.ok_) fail();
     }
@@ -359,12 +385,12 @@ class Reader {
       get_integer(value);
     } else if constexpr (codec::Raw<T>) {
       const ByteView bytes = take(sizeof value);
-      if (ok_) std::memcpy(&value, bytes.data(), sizeof value);
+      if (!bytes.empty()) std::memcpy(&value, bytes.data(), sizeof value);
     } else if constexpr (codec::Blob<T>) {
       get_blob(value);
     } else if constexpr (codec::List<T>) {
       uint64_t count = get_varint();
-      if (count > in_.size()) fail();  // Every item takes a byte, so a lie allocates nothing.
+      if (count > rest().size()) fail();  // Every item takes a byte, so a lie allocates nothing.
       value.clear();
       for (; ok_ && count > 0; --count) get_one(value.emplace_back());
     } else if constexpr (codec::Array<T>) {
@@ -377,7 +403,7 @@ class Reader {
     } else if constexpr (codec::Variant<T>) {
       uint8_t tag = 0;
       get_integer(tag);
-      get_alternative(value, tag, std::make_index_sequence<std::variant_size_v<T>>());
+      get_variant(value, tag, std::make_index_sequence<std::variant_size_v<T>>());
     } else if constexpr (codec::Flagged<T>) {
       get_flagged(value);
     } else if constexpr (!std::is_empty_v<T>) {
@@ -385,7 +411,8 @@ class Reader {
     }
   }
 
-  ByteView in_;
+  const uint8_t* at_;
+  const uint8_t* end_;
   bool ok_ = true;
 };
 

@@ -12,29 +12,33 @@ void prefetch_buyer(const EventState& state, api::BuyerId buyer) {
 
 }  // namespace
 
-void Lookahead::add(const Event& event, api::EventId id, const api::Command& command) {
-  prefetch(&event, sizeof event);
-  if (const auto* best = std::get_if<api::HoldBest>(&command)) {
-    const bool whole = !best->section && !best->tier && best->count <= api::kMaxParty;
-    openings_.push_back({.event = &event, .buyer = best->buyer, .party = whole ? best->count : 0U});
-  } else if (const auto* named = std::get_if<api::HoldSeats>(&command)) {
-    if (!named->seats.empty()) openings_.push_back({&event, named->buyer, named->seats[0].first});
-  } else if (const auto* standing = std::get_if<api::HoldStanding>(&command)) {
-    openings_.push_back({&event, standing->buyer});
-  } else if (const auto* release = std::get_if<api::Release>(&command)) {
-    closings_.push_back({&event});
-    holds_.push_back({id, release->hold.value});
-  } else if (const auto* purchase = std::get_if<api::Purchase>(&command)) {
-    closings_.push_back({&event, 0, true, Orders::hash_of(purchase->reference)});
-    holds_.push_back({id, purchase->hold.value});
-  } else if (const auto* package = std::get_if<api::HoldPackage>(&command)) {
-    if (api::is_series(id)) add_package(event, *package);
-  }
+void Lookahead::add(const Event& event, api::EventId /*id*/, const api::HoldBest& best) {
+  const bool whole = !best.section && !best.tier && best.count <= api::kMaxParty;
+  openings_.push_back({.event = &event, .buyer = best.buyer, .party = whole ? best.count : 0U});
 }
 
-void Lookahead::add_package(const Event& series, const api::HoldPackage& package) {
+void Lookahead::add(const Event& event, api::EventId /*id*/, const api::HoldSeats& named) {
+  if (!named.seats.empty()) openings_.push_back({&event, named.buyer, named.seats[0].first});
+}
+
+void Lookahead::add(const Event& event, api::EventId /*id*/, const api::HoldStanding& standing) {
+  openings_.push_back({&event, standing.buyer});
+}
+
+void Lookahead::add(const Event& event, api::EventId id, const api::Release& release) {
+  closings_.push_back({&event});
+  holds_.push_back({id, release.hold.value});
+}
+
+void Lookahead::add(const Event& event, api::EventId id, const api::Purchase& purchase) {
+  closings_.push_back({&event, 0, true, Orders::hash_of(purchase.reference)});
+  holds_.push_back({id, purchase.hold.value});
+}
+
+void Lookahead::add(const Event& event, api::EventId id, const api::HoldPackage& package) {
+  if (!api::is_series(id)) return;
   for (const api::Wish& wish : package.parts) {
-    const Event* date = series.state().series()->near_to(api::date_of(wish.event));
+    const Event* date = event.state().series()->near_to(api::date_of(wish.event));
     const uint32_t party = wish.best && wish.best->count <= api::kMaxParty ? wish.best->count : 0;
     if (date != nullptr)
       openings_.push_back({.event = date, .buyer = package.buyer, .party = party});

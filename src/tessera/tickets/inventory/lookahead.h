@@ -6,6 +6,10 @@
 
 namespace tessera::inventory {
 
+template <class T>
+concept Foreseeable = api::OneOf<T, api::HoldBest, api::HoldSeats, api::HoldStanding, api::Release,
+                                 api::Purchase, api::HoldPackage>;
+
 // Loads into the cache what the next few requests will touch. It changes no state and no answer.
 //
 // A request follows a chain of about ten addresses, and in a large sale each is a cache miss that
@@ -15,8 +19,14 @@ class Lookahead {
  public:
   explicit Lookahead(const HoldCipher& cipher) : cipher_(cipher) {}
 
-  // The event must live until run(). Its ID comes apart, since the event is not in cache yet.
-  void add(const Event& event, api::EventId id, const api::Command& command);
+  // The caller prefetches the event, which must live until run(). Its ID comes apart, since the
+  // event is not in cache yet.
+  void add(const Event& event, api::EventId id, const api::HoldBest& best);
+  void add(const Event& event, api::EventId id, const api::HoldSeats& named);
+  void add(const Event& event, api::EventId id, const api::HoldStanding& standing);
+  void add(const Event& event, api::EventId id, const api::Release& release);
+  void add(const Event& event, api::EventId id, const api::Purchase& purchase);
+  void add(const Event& event, api::EventId id, const api::HoldPackage& package);
   // Follows the chains that were added, and forgets them.
   void run();
   // The same for up to `each` holds of each event that are due. No commands may be waiting.
@@ -41,7 +51,6 @@ class Lookahead {
     Slot slot = kNoSlot;
   };
 
-  void add_package(const Event& series, const api::HoldPackage& package);
   // Of a package that is closing.
   void add_parts(const EventState& series, HoldNumber hold);
   static void start(Opening& opening);

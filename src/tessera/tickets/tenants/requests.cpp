@@ -4,6 +4,7 @@
 #include "tessera/tickets/inventory/reads.h"
 #include "tessera/tickets/inventory/tied_writes.h"
 #include "tessera/tickets/tenants/group.h"
+#include "tessera/tickets/tenants/parse.h"
 
 namespace tessera::tenants {
 
@@ -11,6 +12,11 @@ using api::Result;
 using api::Status;
 
 namespace {
+
+template <class T>
+concept OwnWrite = !api::ReadCommand<T> && !api::PlacementCommand<T>;
+template <class T>
+concept OwnRead = api::ReadCommand<T> && !api::PlacementCommand<T>;
 
 // Null unless it is what a series is created with.
 std::shared_ptr<const inventory::Layout> series_layout(ByteView packed_manifest) {
@@ -44,9 +50,8 @@ bool may_archive_uncreated(const Turn& turn, const Request& request) {
 }
 
 void read_archived(state::Store& store, const Request& request, const inventory::Reply& reply) {
-  api::Command command;
-  const auto* read = parse(request, command) ? std::get_if<api::ReadManifest>(&command) : nullptr;
-  if (read == nullptr || !read->even_archived || !api::is_date(request.scope))
+  const auto even_archived = [](const api::ReadManifest& read) { return read.even_archived; };
+  if (!with_command(request, even_archived, [] { return false; }) || !api::is_date(request.scope))
     return reply.now(Status::kEventArchived);
   reply.later([view = store.view(), date = request.scope] {
     const Bytes labels = view->get(inventory::labels_key(date)).value_or(Bytes());
@@ -158,17 +163,11 @@ Status Group::create(Turn& turn, const Request& request, ByteView packed_manifes
 }
 
 Result Group::decide(Turn& turn, const Request& request, UnixMs now) {
-  api::Command command;
-  if (!parse(request, command)) return Status::kInvalid;
-  const auto decide_on = [&]<class T>(T& parsed) -> Result {
-    if constexpr (api::ReadCommand<T> || api::PlacementCommand<T>) {
-      return Status::kInvalid;
-    } else {
-      const Status status = admit<T>(request);
-      return status == Status::kOk ? run(turn, parsed, request, now) : status;
-    }
+  const auto decide_on = [&]<OwnWrite T>(T& parsed) -> Result {
+    const Status status = admit<T>(request);
+    return status == Status::kOk ? run(turn, parsed, request, now) : status;
   };
-  return std::visit(decide_on, command);
+  return with_command(request, decide_on, []() -> Result { return Status::kInvalid; });
 }
 
 Result Group::read_feed(const api::ReadFeed& command, Stamp stamp) const {
@@ -198,14 +197,9 @@ Result Group::read_lags(const api::ReadLags& command) const {
 void Group::read(const Show* show, const Request& request, Stamp stamp, AnswerSink& sink) {
   const inventory::Reply reply{stamp, sink, tenants_.answer_buffer()};
   if (show != nullptr && show->archived()) return read_archived(store_, request, reply);
-  api::Command command;
-  if (!parse(request, command)) return reply.now(Status::kInvalid);
-  const auto answer = [&]<class T>(const T& parsed) {
-    if constexpr (!api::ReadCommand<T> || api::PlacementCommand<T>) {
-      reply.now(Status::kInvalid);
-    } else if (const Status status = admit<T>(request); status != Status::kOk) {
-      reply.now(status);
-    } else if constexpr (std::same_as<T, api::ListConsumers>) {
+  const auto answer = [&]<OwnRead T>(const T& parsed) {
+    if (const Status status = admit<T>(request); status != Status::kOk) return reply.now(status);
+    if constexpr (std::same_as<T, api::ListConsumers>) {
       reply.now(consumers_.list(catalogue_.roster()));
     } else if constexpr (std::same_as<T, api::ReadFeed>) {
       reply.now(read_feed(parsed, stamp));
@@ -223,7 +217,7 @@ void Group::read(const Show* show, const Request& request, Stamp stamp, AnswerSi
       inventory::Read(*show->seats(), tenants_.cipher(), reply).run(parsed);
     }
   };
-  std::visit(answer, command);
+  with_command(request, answer, [&] { reply.now(Status::kInvalid); });
 }
 
 }  // namespace tessera::tenants

@@ -4,12 +4,6 @@ namespace tessera::tenants {
 
 using api::EventId;
 
-// Flattened, since the codec's layers of calls cost as much as its work.
-[[gnu::flatten]] bool parse(const Request& request, api::Command& command) {
-  Reader reader(request.command);
-  return reader.get(command) && reader.done() && !quirk::lacks_command(request);
-}
-
 Tenants::Tenants(state::Store& store, GroupId group, ByteView secret, ForEach for_each)
     : lane_(store, group, secret) {
   load_seats(for_each);

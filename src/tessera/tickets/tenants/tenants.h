@@ -111,7 +111,4 @@ class Tenants {
   std::vector<std::pair<const Request*, const Tenant*>> expected_;  // Only during expect.
 };
 
-// Whether the request's bytes, which are untrusted, are a command.
-bool parse(const Request& request, api::Command& command);
-
 }  // namespace tessera::tenants

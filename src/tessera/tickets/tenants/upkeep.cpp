@@ -1,4 +1,5 @@
 // What Tenants does for many events at once, so that their cache misses overlap.
+#include "tessera/tickets/tenants/parse.h"
 #include "tessera/tickets/tenants/tenants.h"
 
 namespace tessera::tenants {
@@ -27,11 +28,15 @@ void Tenants::expect(std::span<const Request> requests) {
   for (const auto& [request, tenant] : expected_)
     tenant->show(request->scope).results_.prefetch_caller(*request);
   lane_.recorder.prefetch_keys();
-  api::Command command;
   for (const auto& [request, tenant] : expected_) {
-    const Show& show = tenant->show(request->scope);
-    if (show.seats_ && request->command.size() <= kMaxLookaheadBytes && parse(*request, command))
-      lane_.lookahead.add(*show.seats_, request->scope, command);
+    const api::EventId id = request->scope;
+    const inventory::Event* event = tenant->show(id).seats();
+    if (event == nullptr || request->command.size() > kMaxLookaheadBytes) continue;
+    prefetch(event, sizeof *event);
+    const auto follow = [&]<inventory::Foreseeable T>(const T& command) {
+      lane_.lookahead.add(*event, id, command);
+    };
+    with_command(*request, follow, [] {});
   }
   for (const auto& [request, tenant] : expected_)
     tenant->show(request->scope).results_.prefetch_client(*request);
