@@ -50,15 +50,16 @@ Checksum ContentKey::content_of(const Request& request, const Identity& identity
           uint64_t{as_sent_in(part(1, identity.as_sent))} << 32 | (as_read.value & UINT32_MAX)};
 }
 
-Checksum ContentKey::hash(const Request& request) {
+[[gnu::flatten]] Checksum ContentKey::hash(const Request& request) {
   if (quirk::is_unkeyed(request)) [[unlikely]]
     return quirk::unkeyed_content_of(request);
-  input_.clear();
-  Writer(input_).put(request.command);
-  if (request.payload_size > 0) Writer(input_).put(request.payload_digest);
+  Writer writer(input_);
+  const ByteView input = request.payload_size > 0
+                             ? writer.view_of(request.command, request.payload_digest)
+                             : writer.view_of(request.command);
   Checksum content;
-  crypto_shorthash_siphash24(reinterpret_cast<uint8_t*>(&content.value), input_.data(),
-                             input_.size(), reinterpret_cast<const uint8_t*>(&key_));
+  crypto_shorthash_siphash24(reinterpret_cast<uint8_t*>(&content.value), input.data(), input.size(),
+                             reinterpret_cast<const uint8_t*>(&key_));
   return content;
 }
 

@@ -10,10 +10,9 @@ namespace tessera::tenants {
 namespace {
 
 // Flattened, since the codec's layers of calls cost as much as its work.
-[[gnu::flatten]] ByteView encode_into(Bytes& out, const api::Result& result) {
-  out.clear();
-  Writer(out).put(result);
-  return out;
+template <class T>
+[[gnu::flatten]] ByteView view_of(Writer& writer, const T& result) {
+  return writer.view_of(inventory::tagged<api::Result>(result));
 }
 
 }  // namespace
@@ -25,9 +24,11 @@ void Tenant::apply(const Request& request, Stamp stamp, AnswerSink& sink,
   if (own.archived_) [[unlikely]]
     return sink.answer(stamp, encode(api::Result{api::Status::kEventArchived}));
   Turn turn(*this, own);
+  Writer writer(own.lane_->answer);
   const auto execute = [&]() -> ByteView {
     const api::Result result = decide(turn);
-    const ByteView bytes = encode_into(own.lane_->answer, result);
+    const ByteView bytes =
+        std::visit([&](const auto& held) { return view_of(writer, held); }, result);
     if (!std::holds_alternative<api::Elsewhere>(result) || TESSERA_PLANTED("elsewhere_stored"))
       return bytes;
     // It is put off, and its ID stays new.
