@@ -33,9 +33,6 @@ struct Results::Repeat {
 
 namespace {
 
-// With no more than these, finding each client twice costs more than it saves.
-constexpr size_t kClientsInCache = 8192;
-
 // Before this format, an ID with a strand's mark and no draw runs again if format 3 filed it.
 constexpr uint8_t kDrawlessFormat = 5;
 
@@ -91,7 +88,7 @@ void Results::prefetch_caller(const Request& request) const {
 }
 
 void Results::prefetch_client(const Request& request) const {
-  if (recorder_->resident_clients_ < kClientsInCache || request.id.counter == 0) return;
+  if (request.id.counter == 0) return;
   const Uid client = caller_of(request).client;
   if (const auto found = callers_.clients.find(client); found != callers_.clients.end()) {
     prefetch(&found->second.seen);
