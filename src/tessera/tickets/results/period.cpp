@@ -54,20 +54,19 @@ Period::Hint Period::start_series(const Caller& caller, const Seen& seen) {
 void Period::add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
                  const Outcome& outcome) {
   if (!has(hint)) hint = start_series(caller, seen);
-  unfiled_.push_back({{counter, keep(outcome)}, hint.series, counter > seen.highest()});
+  unfiled_.push_back({{counter, keep(outcome)}, &series_[hint.series], counter > seen.highest()});
   if (unfiled_.size() == kMaxUnfiled) settle();
 }
 
 void Period::settle() {
   if (unfiled_.empty()) return;
-  for (const Unfiled& next : unfiled_) __builtin_prefetch(&series_[next.series].records);
-  for (const Unfiled& next : unfiled_) __builtin_prefetch(series_[next.series].records.end(), 1);
-  for (const auto& [filed, number, is_highest] : unfiled_) {
-    Series& series = series_[number];
+  for (const Unfiled& next : unfiled_) __builtin_prefetch(&next.series->records);
+  for (const Unfiled& next : unfiled_) __builtin_prefetch(next.series->records.end(), 1);
+  for (const auto& [filed, series, is_highest] : unfiled_) {
     if (is_highest) {
-      series.records.push_back(filed);
+      series->records.push_back(filed);
     } else {
-      series.records.insert(first_at_least(series, filed.counter), filed);
+      series->records.insert(first_at_least(*series, filed.counter), filed);
     }
   }
   unfiled_.clear();

@@ -128,7 +128,7 @@ class Period {
  private:
   struct Unfiled {
     Filed filed;
-    uint32_t series;
+    Series* series;
     bool is_highest;
   };
 
