@@ -1,8 +1,7 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -13,7 +12,7 @@ namespace tessera::inventory {
 // inner mask is the union of eight others, which share a cache line.
 class MaskTree {
  public:
-  // All masks start empty.
+  // All masks start empty. There can be 8^8 of them.
   explicit MaskTree(uint32_t size);
 
   void set(uint32_t at, uint64_t mask);
@@ -41,7 +40,8 @@ class MaskTree {
 
   uint64_t root_ = 0;
   std::vector<Node> nodes_;
-  absl::InlinedVector<uint32_t, 8> level_starts_;  // Leaves first. The last level is one node.
+  boost::container::static_vector<uint32_t, 8>
+      level_starts_;  // Leaves first. The last level is one node.
 };
 
 }  // namespace tessera::inventory
