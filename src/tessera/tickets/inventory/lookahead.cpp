@@ -10,6 +10,12 @@ void prefetch_buyer(const EventState& state, api::BuyerId buyer) {
   if (const Series* series = state.series()) series->prefetch_buyer(buyer);
 }
 
+void prefetch_grant(const Event& event, api::BuyerId buyer) {
+  prefetch_buyer(event.state(), buyer);
+  event.state().holds().prefetch_add();
+  event.journal().prefetch_append();
+}
+
 }  // namespace
 
 void Lookahead::add(const Event& event, api::EventId /*id*/, const api::HoldBest& best) {
@@ -18,7 +24,7 @@ void Lookahead::add(const Event& event, api::EventId /*id*/, const api::HoldBest
 }
 
 void Lookahead::add(const Event& event, api::EventId /*id*/, const api::HoldSeats& named) {
-  if (!named.seats.empty()) openings_.push_back({&event, named.buyer, named.seats[0].first});
+  if (!named.seats.empty()) claims_.push_back({&event, named.buyer, named.seats[0].first});
 }
 
 void Lookahead::add(const Event& event, api::EventId /*id*/, const api::HoldStanding& standing) {
@@ -84,13 +90,20 @@ void Lookahead::run_expiries(UnixMs now, size_t each) {
 void Lookahead::start(Opening& opening) {
   const EventState& state = opening.event->state();
   if (opening.party > state.stock().free_seats().count()) return;
-  if (opening.seat && *opening.seat < state.layout().seat_count) {
-    state.stock().prefetch_seat(*opening.seat);
-  }
   if (opening.party > 0) opening.search = state.stock().free_seats().start_search(opening.party);
-  prefetch_buyer(state, opening.buyer);
-  state.holds().prefetch_add();
-  opening.event->journal().prefetch_append();
+  prefetch_grant(*opening.event, opening.buyer);
+}
+
+void Lookahead::start(const Claim& claim) {
+  const EventState& state = claim.event->state();
+  if (claim.seat < state.layout().seat_count) state.stock().prefetch_state(claim.seat);
+}
+
+void Lookahead::finish(const Claim& claim) {
+  const EventState& state = claim.event->state();
+  if (claim.seat >= state.layout().seat_count || state.stock().is_taken(claim.seat)) return;
+  state.stock().prefetch_seat(claim.seat);
+  prefetch_grant(*claim.event, claim.buyer);
 }
 
 void Lookahead::start(Closing& closing) {
@@ -138,12 +151,15 @@ void Lookahead::run() {
     if (api::is_series(closings_[i].event->id())) [[unlikely]]
       add_parts(closings_[i].event->state(), closings_[i].number);
   }
+  for (const Claim& claim : claims_) start(claim);
   for (Opening& opening : openings_) start(opening);
   for (Closing& closing : closings_) fetch_hold(closing);
   search();
+  for (const Claim& claim : claims_) finish(claim);
   search();
   for (const Closing& closing : closings_) finish(closing);
   while (!openings_.empty()) search();
+  claims_.clear();
   closings_.clear();
 }
 

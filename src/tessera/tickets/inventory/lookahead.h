@@ -38,9 +38,14 @@ class Lookahead {
   struct Opening {
     const Event* event = nullptr;
     api::BuyerId buyer = 0;
-    std::optional<api::SeatNumber> seat;
     uint32_t party = 0;  // For a search of the whole event.
     MaskTree::Descent search;
+  };
+  // One that names its seats. In a rush most find them taken, and then touch little else.
+  struct Claim {
+    const Event* event = nullptr;
+    api::BuyerId buyer = 0;
+    api::SeatNumber seat = 0;  // The first.
   };
   // The end of a hold.
   struct Closing {
@@ -54,6 +59,8 @@ class Lookahead {
   // Of a package that is closing.
   void add_parts(const EventState& series, HoldNumber hold);
   static void start(Opening& opening);
+  static void start(const Claim& claim);
+  static void finish(const Claim& claim);
   static void start(Closing& closing);
   static void fetch_hold(Closing& closing);
   static void finish(const Closing& closing);
@@ -62,6 +69,7 @@ class Lookahead {
   const HoldCipher& cipher_;
   // Each holds at most one batch.
   std::vector<Opening> openings_;
+  std::vector<Claim> claims_;
   std::vector<Closing> closings_;
   std::vector<const Event*> expiring_;
   std::vector<HoldCipher::Word> holds_;  // Those that the closings name.

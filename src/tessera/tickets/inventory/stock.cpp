@@ -1,7 +1,6 @@
 #include "tessera/tickets/inventory/stock.h"
 
 #include "tessera/base/check.h"
-#include "tessera/base/prefetch.h"
 
 namespace tessera::inventory {
 namespace {
@@ -196,7 +195,7 @@ void Stock::prefetch_seat(api::SeatNumber seat) const {
   // At worst a neighbour of the seat's strip, which nearly always shares its cache lines.
   const uint32_t strip = layout_->strip_near[seat / kStripSeats];
   const Strip& shape = layout_->strips[strip];
-  prefetch(&states_[seat / kStatesPerWord]);
+  prefetch_state(seat);
   if (homes_) prefetch(&homes_->seats[seat]);
   prefetch(&shape + 1);  // Where the seat is, if not in this strip.
   prefetch(&totals_.sections[shape.section]);

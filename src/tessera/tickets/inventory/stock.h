@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/base/prefetch.h"
 #include "tessera/tickets/inventory/free_seats.h"
 
 namespace tessera::inventory {
@@ -87,7 +88,8 @@ class Stock {
   // Its states, count and pools.
   [[nodiscard]] api::SeatMap map_for(ChannelId channel) const;
 
-  // What moving a known seat would touch.
+  // For a known seat: what is_taken reads, and what moving it would touch.
+  void prefetch_state(api::SeatNumber seat) const { prefetch(&states_[seat / kStatesPerWord]); }
   void prefetch_seat(api::SeatNumber seat) const;
 
  private:
