@@ -165,5 +165,35 @@ TEST(Codec, AnAlternativeKeepsItsBytesUntilAnAddedFieldIsUsed) {
   EXPECT_FALSE(decode<After>(Bytes{0x81, 3, 7, 0, 0}));
 }
 
+TEST(Codec, AnAlternativeIsReadByItselfAsInItsVariant) {
+  using Either = std::variant<bool, Widened>;
+  for (const Widened& value : {Widened{7}, Widened{7, "x"}, Widened{7, "", 9}}) {
+    const Bytes bytes = encode(Either{value});
+    for (size_t size = 0; size <= bytes.size(); ++size) {
+      Widened read{1, "stale", 2};
+      Reader reader(ByteView(bytes).first(size));
+      EXPECT_EQ(reader.get_alternative(read), size == bytes.size());
+      EXPECT_TRUE(size < bytes.size() || (reader.done() && encode(read) == encode(value)));
+    }
+  }
+}
+
+TEST(Codec, ANumberHasAtMost64Bits) {
+  Bytes bytes = encode(UINT64_MAX);
+  EXPECT_EQ(decode<uint64_t>(bytes), UINT64_MAX);
+  bytes.back() = 2;
+  EXPECT_FALSE(decode<uint64_t>(bytes));
+}
+
+TEST(Codec, AViewHasTheSameBytesWhetherOrNotTheyFitTheStage) {
+  Bytes buffer{1, 2, 3};
+  Writer writer(buffer);
+  for (uint32_t size = 0; size < 300; ++size) {
+    const std::vector<uint32_t> list(size, size);
+    const std::string text(size % 40, 'x');
+    EXPECT_EQ(copy_of(writer.view_of(list, text, size)), encode(list, text, size)) << size;
+  }
+}
+
 }  // namespace
 }  // namespace tessera
