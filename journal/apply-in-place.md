@@ -48,7 +48,8 @@ Each time is the range of two to six runs.
 | For named seats, look at the first seat before fetching what a grant needs | −34 | −2 to −3% | Yes |
 | Prefetch each record's series as it comes, not 128 at a time | 0 | +4 to +6% | No |
 
-All that was kept took 10% off the time.
+All that was kept took 7 to 10% off the time in five runs, and 10 to 13% in three with one show that is mostly sold out.
+**Nothing was timed on an idle machine or in real replicas**, where the last tenth that replays showed [did not appear](apply-floor.md#on-real-replicas).
 
 ## Wrong guesses
 
@@ -80,5 +81,5 @@ The gains are estimates from the profile, in shares of apply's time.
    The digest of results takes two calls of XXH3 for each request. From format 6, append the same words and the result to a buffer, and hash that once for each entry.
 5. **Fixed fields.** Give the three holds new tags, with a raw buyer and one byte of flags for the rare fields, and decode them into today's structs, so that the rules stay single. Do the same for the journal's `Held` and `Released`.
 
-Together these are about a quarter, which with this step gives some 850,000 a second. They leave the rules, the look-ahead and their misses, which are half of the time.
+Together these are about a quarter, which with this step would give some 850,000 a second. They leave the rules, the look-ahead and their misses, which are half of the time.
 **So one thread will not reach 1,200,000 on this mix.** That needs the stored results, a quarter of the work, on a second thread behind the rules, or [lanes](apply-floor.md#lanes). The protocol's thread was next at about 720,000.
