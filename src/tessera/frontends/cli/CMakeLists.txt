@@ -1,4 +1,5 @@
 find_package(CLI11 REQUIRED)
+find_package(spdlog REQUIRED)
 
 tessera_module(cli
   USES
@@ -17,7 +18,9 @@ tessera_module(cli
     absl::strings
     absl::time
     CLI11::CLI11
-    fmt::fmt)
+    fmt::fmt
+  PRIVATE_LIBS
+    spdlog::spdlog)
 # As one unit, it would be the last of the build to finish.
 set_target_properties(tessera_cli PROPERTIES UNITY_BUILD_BATCH_SIZE 12)
 
