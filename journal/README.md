@@ -12,6 +12,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Five copies of a payload, or three | [payload-copies](payload-copies.md) |
 | Which replicas keep a payload | [late-keepers](late-keepers.md) |
 | When a client sends a body | [batching](batching.md) |
+| What shorter gaps between batches gain and cost | [pace-and-wait](pace-and-wait.md) |
 | Which digests decide identity | [digests](digests.md) |
 | How to tell a restored or cloned process from its original | [copies-of-a-process](copies-of-a-process.md), [the bug](bugs/restored-gateway-gets-anothers-hold.md) |
 | How to compress payloads | [payload-compression](payload-compression.md) |
@@ -153,7 +154,9 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | What did d131133 measure? | [figures-of-d131133](figures-of-d131133.md) |
 | Which figures did the manual of 0.2.0 give? | [figures-of-0.2.0](figures-of-0.2.0.md) |
 | What did the fixes of 0.2.0 cost? | [cost-of-the-fixes](cost-of-the-fixes.md) |
+| How did 0.4.0 compare with 0.3.0? | [figures-of-0.4.0](figures-of-0.4.0.md) |
 | Where does the time go in 0.4.0? | [time-at-0.4.0](time-at-0.4.0.md) |
+| Where does it go after the merge of fc98a52f? | [time-after-the-merge](time-after-the-merge.md) |
 | What limits one machine? | [one-machine](one-machine.md) |
 | What does an hour under faults show? | [an-hour](an-hour.md) |
 | Where does a replica's processor time go? | [processor-time](processor-time.md) |

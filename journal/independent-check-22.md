@@ -29,7 +29,7 @@ Eight of the eleven passed, all four upgrades among them. None lost or doubled a
 
 ## Five groups on one disk
 
-Two of each release's six runs [fell behind](../docs/performance.md#against-030). Three more ran beside a program that wrote to the same disk without pause. There 0.3.0 kept up once, with a p99 of 1.7 s, and 0.4.0 failed 32 to 49% of the calls in all three. So the log's new pace may give up sooner. That is not traced.
+Two of each release's six runs [fell behind](figures-of-0.4.0.md). Three more ran beside a program that wrote to the same disk without pause. There 0.3.0 kept up once, with a p99 of 1.7 s, and 0.4.0 failed 32 to 49% of the calls in all three. So the log's new pace may give up sooner. That is not traced.
 
 ## Leads
 

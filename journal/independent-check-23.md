@@ -36,7 +36,7 @@ CI refused 1d063316 for [a race in the product](bugs/vouch-refuses-the-history-t
 
 ## Near the machine's limits
 
-[The on-sale](../docs/performance.md#against-030) on five groups fell behind in seven runs of nine, against four for 0.3.0, and one group shed a little in four runs of six, against none.
+[The on-sale](figures-of-0.4.0.md) on five groups fell behind in seven runs of nine, against four for 0.3.0, and one group shed a little in four runs of six, against none.
 At 2fcc67e3 the two releases had each fallen behind in two runs of six without a writer beside them, and one group had shed nothing. The hosts differ, so that does not date the cause.
 Five more pairs, in the other order, also sampled the disk's counters. The machine's disk was often held to about 500 MB/s, already while the logs were laid out, and five groups write twice that.
 Each release fell behind in the two runs where that limit met the sale, and kept up in its other three. So that looks like the machine, and no regression. The one group's shedding is not traced, and is known issue 61.
