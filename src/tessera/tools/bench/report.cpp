@@ -196,7 +196,10 @@ void add_conditions(json::object& report, const Plan& plan, const Results& resul
   report["datagram_bytes"] = results.datagram_bytes;
   report["payload_kind"] =
       workload::kPayloadKindNames[static_cast<size_t>(workload.traffic.payload_kind)];
-  report["request_ids"] = workload::kIdKindNames[static_cast<size_t>(workload.traffic.request_ids)];
+  using workload::IdKind;
+  const IdKind keys = plan.gateways.counted_keys ? IdKind::kCounted : IdKind::kRandom;
+  const IdKind ids = plan.gateways.urls.empty() ? workload.traffic.request_ids : keys;
+  report["request_ids"] = workload::kIdKindNames[static_cast<size_t>(ids)];
   report["loss"] = workload.network.loss;
   report["settings"] = json::value_from(config::changed_settings(plan.cluster.settings));
 }
