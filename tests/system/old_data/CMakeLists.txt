@@ -1,5 +1,6 @@
 find_program(TESSERA_TAR tar REQUIRED)
-tessera_test(old_data USES client cluster json storage PROPERTIES PROCESSORS 2)
+# `vacate` deletes the proofs of a cluster, whose ID the other tests of that release share.
+tessera_test(old_data USES client cluster json storage ALONE "*/WithoutEndBlock.*" PROPERTIES PROCESSORS 2)
 add_executable(old_data_writer writer/main.cpp)
 target_include_directories(old_data_writer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(old_data_writer PRIVATE tessera_client tessera_cluster tessera_storage
