@@ -403,3 +403,6 @@ It now expects `not_in_series` with that date's ID, as the manual says, and keep
 | `PeriodTest` | It runs for bundles and rows, and looks for the forgotten key in place of counting | As strict for callers |
 | `gateway.examples_test` | Python's and TypeScript's examples moved to `tests/clients` | As strict, but no longer under the sanitizers |
 | `payload_damaged` is 500, new routes may be repeats, `ignore=note`, renamed calls, steps that moved into functions | They follow the code | As strict |
+
+`ByHand.AGroupBeginsOnceAllHaveStarted` failed once under TSan on a crowded machine: one founder had rejoined. The test restarted replica 0 and started replica 4 at once. The other three had heard the first run of replica 0, so they could elect a leader before the second was up, and it then rightly rejoins.
+That cause is from reading, since the logs were gone. The test now waits for replica 0 before it starts the last, and asserts the same.

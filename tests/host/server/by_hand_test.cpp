@@ -109,7 +109,10 @@ TEST_F(ByHand, AGroupBeginsOnceAllHaveStarted) {
   running_.at(0).signal(SIGTERM);
   EXPECT_EQ(running_.at(0).wait(), 0);
   running_.erase(0);
-  start({0, 4});
+  // The others have heard it once, and would begin without it if the last one came first.
+  start({0});
+  EXPECT_TRUE(status(0).founding);
+  start({4});
   expect_founders(all_);
   sell();
 }
