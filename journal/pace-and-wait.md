@@ -56,7 +56,7 @@ It is not fixed. Pinning lowered no later second's p99, and it harms a machine t
 
 ## Gaps that go by the queue
 
-The commit is "Halve the gaps between batches while a group has no queue". It passed all of the simulator's tests, and was reverted.
+The commit is 5f268e51. It passed all of the simulator's tests, and was reverted.
 Both gaps are half of their longest, plus the group's queue, up to the longest. A request that would queue anyway loses nothing by waiting for a batch, and a full group should have 0.4.0's pace.
 fc98a52f went by the commit's time, which stays short when the queue is at apply. A `bodies_per_s` that an operator has changed is kept to as before.
 
@@ -75,7 +75,7 @@ fc98a52f went by the commit's time, which stays short when the queue is at apply
 | Of 800,000, on disk | 708, 734, 741 | Not run | 699, 701, 730 |
 
 They cost replicas and clients up to a tenth more processor time. **That tips over a group which is just within its capacity.** In the script below, with 25 µs a datagram, 0.4.0's gaps answered all 16,000 calls a second in seven seeds of seven.
-These gaps answered 13,900 to 15,800. Keeping the long gaps for a second after any queue over the target gave 13,600 to 16,200, in six seeds. So the group seems not to recover once its window has been cut, which was not traced.
+These gaps answered 13,900 to 15,800. Keeping the long gaps for a second after any queue over the target gave 13,600 to 16,200, in six seeds. [The shares swing](#why-a-nearly-full-group-sheds).
 Machines with costly datagrams are the usual ones in a cloud, so the gaps wait for a rule that recovers.
 
 ## What was left out
@@ -93,7 +93,7 @@ Its ration for checkpoints and its changes to the applier were not timed.
 
 ## Past the capacity of unequal machines
 
-The simulator offered 16,000 calls of 4,000 bytes a second, from 48 clients with 1% loss. The script is in the commit "Add a script for unequal machines past their capacity", which the next one reverts.
+The simulator offered 16,000 calls of 4,000 bytes a second, from 48 clients with 1% loss. The script is in 2c1997b3, which the next commit reverts.
 Figures are the mean thousands answered a second, of three seeds. Seeds differ by up to 3% on equal links, and by a tenth to a third elsewhere, so only large differences count. The leader is listed first.
 
 | | Links of 25 MB/s | 50, 20, 20, 20, 20 | 30, 30, 30, 15, 15 | 40, 40, 15, 15, 15 | 25 µs a datagram | 15, 20, 35, 35, 40 µs | Three that stall |
@@ -117,9 +117,55 @@ Figures are the mean thousands answered a second, of three seeds. Seeds differ b
 
 These losses are larger than the 3 to 8% of real machines, so the simulator shows the causes and not their sizes.
 
+## Why a nearly full group sheds
+
+The leader printed its state at each review, with 25 µs a datagram and 16,000 calls a second. The group does recover. It collapses about once a second, for a few hundred milliseconds:
+
+1. At 10,000 to 12,000 bodies a second the replicas' threads are nearly full. One replica gets a queue of 5 to 10 ms, while the quorum's is still 1 to 2.
+2. Its room shrinks within tens of milliseconds, and its payloads go to replicas that have no time to spare. One gets the whole share of 255, where 160 is usual, and is late in turn.
+3. Queues of 50 to 150 ms go round the group, and repairs rise from 1,500 a second to as many as 8,900. The window is cut to a twentieth, and calls are shed.
+4. Under the cut window few bodies come. 0.4.0's `busy_part_` takes that for idle clients, and halves the gap. 5f268e51's gap is short again too, as it goes by the quorum's queue. So the window grows back into step 1.
+
+**0.4.0 has the same trap.** It collapses once as this load begins, because an idle group's gap is halved. At 17,500 calls a second it answers 14,900 to 17,400.
+At 20,000 it answers 11,600 to 17,200, by the seed. In a good run that was traced, all the followers were late together, so their shares stayed equal. Whether this is behind known issue 61 was not tested.
+
+| Candidate, at 25 µs and 16,000 a second | Thousands answered, in four to nine seeds |
+|---|---|
+| 0.4.0's protocol | 16.1 to 16.2 |
+| Short gaps, but the longest for 500 ms after a queue over the target | 12.4 to 15.7 |
+| `busy_part_` rises with the quorum's queue; with both rules | 13.6 to 14.6; 12.0 to 15.0 |
+| Both, and it falls slowly; and by the worst replica's queue | 15.2 to 15.9; 14.9 to 15.8 |
+| Both, with shares that never shrink; that move five times as slowly | 15.8 to 16.2; 12.9 to 16.2 |
+| No `busy_part_`. The gap grows with the worst replica's queue, and is whole at 3 ms | 14.7 to 15.8 |
+| That queue fades in 100 ms | 14.7 to 16.1 |
+| And rooms always shrink five times as slowly | 15.9 to 16.2 |
+| It fades in 500 ms, and the gap is whole at 3.5 ms | 15.0 to 16.2 |
+| **The gap rule:** the same, but whole at 2 ms | 15.5 to 16.2; one seed of eight shed |
+| **a8c8ff8e:** the gap rule, and rooms shrink in 2 s, not 400 ms, until the group is full | 16.1 |
+| That, fading in 100 ms | 14.9 to 16.2 |
+| The gap rule, and rooms shrink in 800 ms until the group is full | 16.1 to 16.2 |
+
+The seven cases, as means of at least five seeds:
+
+| | Links of 25 MB/s | 50, 20, 20, 20, 20 | 30, 30, 30, 15, 15 | 40, 40, 15, 15, 15 | 25 µs a datagram | 15, 20, 35, 35, 40 µs | Three that stall |
+|---|---|---|---|---|---|---|---|
+| 0.4.0's protocol | 11.2 | 9.1 | 7.4 | 7.1 | 16.1 | 7.7 | 11.0 |
+| Rooms always shrink slowly | **10.1** | **8.1** | 10.0 | 7.3 | 16.1 | 9.8 | 12.4 |
+| a8c8ff8e | 11.2 | 9.2 | 7.7 | 7.7 | 16.1 | 8.4 | 12.2 |
+| With 800 ms | 11.1 | 9.1 | 7.9 | 7.4 | 16.1 | 8.2 | 12.6 |
+
+On full links a quick shrinking seems to help, by holding all rooms at their least, and so the shares equal. That is why a8c8ff8e is gentle only until the group is full.
+At 20,000 calls a second it answers 14,800, as 0.4.0 does, and the gap rule alone 18,200. At 17,500 it answers 15,300 against 16,400, in four seeds that differ by more than that.
+
+**a8c8ff8e was reverted.** It fails `AFollowerGetsReliefFromManyClientsWithinHalfASecond` in all three seeds, with a p99 of 23 ms against 20. 1,724 of the simulator's 1,846 tests passed, and the rest were not run.
+Its test `AGroupJustWithinItsCapacityShedsNothing` fails on 5f268e51 in all three seeds. With 800 ms the test of relief passed in the two seeds that were tried, but no other test was run. No candidate ran on real machines.
+
+The fixture lengthens the paths by 1 ms after the start, and for up to 10 s that passes for a queue. It flatters a gap that grows with the queue, so the figures at 17,500 and 20,000, and that new test, wait it out.
+After that wait at 16,000, a8c8ff8e answered 16,000 to 16,100, and with 800 ms 16,100 to 16,200, though one seed of eight was full for a moment.
+
 ## For one module of pace
 
-- **Start from the reverted gaps,** which take a quarter off the median. First trace why the group with 25 µs a datagram goes on shedding. One guess is that a cut window makes small bodies whatever the gap, so rule A should count bodies as well as bytes.
+- **Start from a8c8ff8e, with `kShrinksGentlyIn` at 800 ms.** It lacks only a run of the whole simulator, and a real median. Its gaps grow at a smaller queue than 5f268e51's, so it may keep less of their gain.
 - **One tick is not enough for 5.5 ms.** Bodies 2 ms apart and entries 1.2 give 6.7, because more and smaller syncs lengthen the log and the mark by what the gaps save. Without the mark's sync the median is 5.6 and later seconds have 9. So take that sync off the path first.
 - **Rule A, first candidate:** the window is the quorum's best recent rate, times the least recent commit time plus an allowance. At 400,000 a second today's window is about 450 KiB a client, and is two thirds full in 1% of the reviews. It must start that large, or a rush begins by queueing in the clients.
 - **Its second candidate:** no window until a queue has stood for some tens of milliseconds, and then what was finished in that time. The fixed window shows that cuts gain nothing in short stalls. But one of its six runs had a p99 of 666 ms, after a silence of 170, so keep a bound.
@@ -132,3 +178,5 @@ These losses are larger than the 3 to 8% of real machines, so the simulator show
 - **That it was the table of descriptors,** as [it once was](checkpoint-tails.md).
 - **That it was the five copies before thinning begins.** With `copies = "majority"` the first second had 24 to 33 ms, against 23 to 37.
 - **That gaps which grow back with the queue could cost no capacity.** Real overloads and all the scripts agreed. Only the load just within the capacity showed it.
+- **That a cut window makes small bodies, which keep the group down.** In a collapse it takes only 2,000 to 5,000 bodies a second, and the shares go on swinging under the longest gap.
+- **That it was enough to stop `busy_part_` from falling.** Each return to the short gap set off the next collapse.
