@@ -406,3 +406,21 @@ It now expects `not_in_series` with that date's ID, as the manual says, and keep
 
 `ByHand.AGroupBeginsOnceAllHaveStarted` failed once under TSan on a crowded machine: one founder had rejoined. The test restarted replica 0 and started replica 4 at once. The other three had heard the first run of replica 0, so they could elect a leader before the second was up, and it then rightly rejoins.
 That cause is from reading, since the logs were gone. The test now waits for replica 0 before it starts the last, and asserts the same.
+
+### After 702469bb
+
+A second reader (a model), which made none of the changes, read the diff of the tests and the checker up to 155d8363. It ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `AGroupBeginsOnceAllHaveStarted` | As strict, with one more assertion. The cause fits `founders.cpp`: a founder that was heard once stays heard, the three are a majority, and one that sees a later term while it still waits must rejoin |
+| `a_refusal_names_the_date_that_cannot_be_found` | The new code is the manual's, and all three refusals must name their event. Slightly weaker: the archived date is now sent by ID, so it no longer asserts that the refusal names one that was sent by name. The test of a repeated package checks only that refusal's code |
+| `old_data`'s `WithoutEndBlock`, and a scenario each of `keys` and `zones` | They run alone, with the same assertions, load and limits. The two scenarios no longer meet crowded cores by chance |
+| The importer's `Headings`, `Neighbours` and `Wordings` | As strict. They expect the same runs once the column is ignored, as the manual now requires. `Unread` asserts the new refusal, though only for `Block` and `X` |
+| `called_off_events_test` | As strict. The cluster file now keeps the copies' other changes, which the new test of a retired group needs. A new expected failure belongs to issue 75 |
+| `page_truth_test` | Weaker, as judged above. It is now issue 82, with a test |
+| `warehouse_test` | Stricter. A reference has a zero character, and only that is replaced before the comparison |
+| The checker | Stricter. Both excuses are narrower, and have wrong histories |
+| `switch_test`, `outcomes_test` and its drivers, `enrolment_test`, `stays_test`, `codec_test` | Cases were added, and some steps moved unchanged into a function |
+
+Each known issue from 75 on (75 to 82, and 84) has its row in `docs/tests.md`, and each test named there exists.
