@@ -87,7 +87,7 @@ An outside tester (a model) repeated the check on 3c37f7bd, and added trials for
 | A date has its series' decimals | `last_changes.py decimals` | Held for 16 pairs. A refused date's name stays free |
 | An overdue HTTP/2 call that is `not_done` has no effect, and purchases are spared | `last_changes.py refusals` | Held for 2,855 holds in a flood, with a leader killed. It refused 2,329 of them, and no purchase |
 | A stalling leader hands over, and thinned payloads lose nothing | `last_changes.py stalls` | Two hand-overs and a kill at 10,000 calls a second. The benchmark's own checker passed 300,600 answers. The longest silence was 245 ms |
-| `vouch` ends a wait that an uncommitted admission hides | `last_changes.py vouch_stuck` | Held: [the fix](bugs/vouch-counts-an-unconfirmed-voter.md) works on real processes |
+| `vouch` ends a wait that an uncommitted admission hides | `last_changes.py vouch_stuck` | Held: the fix (`journal/bugs/vouch-counts-an-unconfirmed-voter.md` at fc98a52f) works on real processes |
 | `vouch` refuses if the others might elect a leader | `last_changes.py vouch_needless 1400` | **Broken** with syncs of 1.4 s. It refused with 0 and 300 ms, and with `--control`, where all know of the admission |
 
 Twin events get the same calls, with channels, blocks and changes of price, while replicas are killed and wiped. Some begin under 0.2.0. One twin is cancelled, and the other is refunded call by call. Refunds, changes and erasures follow.
@@ -108,7 +108,7 @@ The trials of `vouch` first failed to stage their faults. Nobody else has review
 
 Another outside tester (a model) ran `repeat` on the program of 6c2a3b0a, which mends `vouch`. **It held:** 264,047 tries under 135 faults. So did `vouch_stuck` and `vouch_needless 1400`.
 By reading, it suspected that `vouch` could still misjudge in two cases: replicas of 0.2.0 report no last term, and a voter on probation is counted.
-[The first was a bug and is mended, and the second is right](bugs/vouch-counts-an-unconfirmed-voter.md#replicas-of-020).
+The first was a bug and is mended, and the second is right (`journal/bugs/vouch-counts-an-unconfirmed-voter.md` at fc98a52f).
 
 A third ran `repeat` on 8cb96589, after the fixes to `vouch`, to digits and to the first gap. **It held:** 274,213 tries under 130 faults, and so did both trials of `vouch`. None of those runs stages the three fixes, which rest on their own tests.
 Nor does this record show damaged disks, wrong clocks, erasure from disk or overload. By reading, it found that larger pieces had left a test of the pacer blind to its least rate. The test now has the line that it proposed.

@@ -27,8 +27,7 @@ def test_their_retries_get_the_first_answers():
         Path(f"{name}.csv").write_text(first)
         calls += [("POST", f"/v1/imports?name={name}", first, f"create-{name}"),
                   ("POST", f"/v1/imports?name={name}-grown", first, f"create-{name}-grown"),
-                  ("POST", f"/v1/events/{name}-grown/imports", first + venue("", cells, "B"),
-                   "add")]
+                  ("POST", f"/v1/events/{name}-grown/imports", grown, "add")]
     answers = [old(*call) for call in calls]
     assert [status for status, _ in answers] == [201, 201, 200] * 3, answers
     for _ in ("before the switch", "after it"):
