@@ -558,7 +558,6 @@ TEST_F(Heir, AGroupSaysWhileABackupKeepsItsEvents) {
 }
 
 TEST_F(Heir, ABequestOfArchivesDoesNotGoThroughTheKeysForEach) {
-  for (uint64_t key = 1; key <= 100'000; ++key) node_.send({kEvent, {{key, 7}, 0}, api::Pause{}});
   uint64_t serial = 1;
   const auto processor_time_for = [&](size_t events) {
     moves::Bequest bequest{.from = 2};
@@ -568,8 +567,11 @@ TEST_F(Heir, ABequestOfArchivesDoesNotGoThroughTheKeysForEach) {
     take(bequest);
     return std::clock() - began;
   };
+  // One event may cost a pass through the keys. Each also has a cost that no key adds to.
+  const std::clock_t without_keys = processor_time_for(1000);
+  for (uint64_t key = 1; key <= 100'000; ++key) node_.send({kEvent, {{key, 7}, 0}, api::Pause{}});
   const std::clock_t one = processor_time_for(1);
-  EXPECT_LT(processor_time_for(1000), 200 * one);
+  EXPECT_LT(processor_time_for(1000), 2 * without_keys + 200 * one);
 }
 
 TEST(TicketService, TwoRestoresAtTheBackupsTimeShareNoNumber) {
