@@ -427,3 +427,4 @@ Each known issue from 75 on (75 to 82, and 84) has its row in `docs/tests.md`, a
 
 `Heir.ABequestOfArchivesDoesNotGoThroughTheKeysForEach` failed once under TSan, with 59 ms against 58. It held 1,000 events to 200 times the cost of one, which used to be a pass through 100,000 keys.
 With keys in bundles one event takes 0.3 ms, so the test compared only the events' own cost with itself. It now allows for that cost, measured before there are keys. A pass for each event would still take five times the limit's other part.
+A second reader (a model) found that such a pass still fails it, and that a cheap look at each bundle would not.

@@ -88,3 +88,8 @@ A cold run of ec54fa2 on 32 cores took 1,558 s, with some other work on the mach
 A second cold run, of ee31553 on a quiet machine, took 1,544 s. Under ASan, `NarrowPaths.ThroughARouter...` shed 10 calls of 1,600, beside three other clusters, the simulator and the lint.
 It is short of processor time there: of six runs each, it shed in none under ASan on eight cores and in one on two. Without ASan, both releases had the same waits on four cores, and 620845a shed once on one core.
 So ASan's clusters under load run as they used to, two at a time with nothing beside them.
+
+## After the merge of the shelved features
+
+A cold run of 512b9551 on 32 quiet cores was far over the aim of 40 minutes. The builds ended at 734 s, the plain tests at 1,404 s and the lint at 1,990 s, and the simulator under ASan after that.
+One test of the checker took 450 s of its 600 under TSan and held up the rest, so TSan leaves it out. Three simulated tests took 600 to 800 s of wall time under ASan at idle priority. Their processor time was not measured, and the guard against a runaway is now 900 s.
