@@ -11,6 +11,11 @@ namespace tessera::sim {
 using Marks = std::map<std::string, uint64_t, std::less<>>;
 Marks& reached_marks();
 
+// For a thread that takes turns with another, and is to have that one's marks and bug.
+struct Hooks;
+Hooks& hooks_of_this_thread();
+void share_hooks(Hooks& hooks);
+
 // Keeps a bug planted while it lives.
 class PlantedBug {
  public:

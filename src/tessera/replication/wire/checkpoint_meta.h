@@ -5,6 +5,7 @@
 
 #include "tessera/base/bytes.h"
 #include "tessera/replication/wire/election.h"
+#include "tessera/replication/wire/generation.h"
 #include "tessera/replication/wire/request.h"
 
 namespace tessera {
@@ -43,6 +44,7 @@ struct EraEnd {
 // What replication stores with a checkpoint, as its `meta`.
 struct CheckpointMeta {
   using Growable = void;
+  static constexpr size_t kFirstFields = 9;
   // A replica that has been away for more eras than this cannot be compared.
   static constexpr size_t kMaxEras = 4096;
   // One that has missed more than this cannot check the election that dropped its last entries.
@@ -58,6 +60,7 @@ struct CheckpointMeta {
   std::vector<Election> elections;  // The same.
   uint8_t format = kOldestFormat;   // The group's, after that entry.
   std::vector<EraEnd> era_ends;     // Of the newest eras. Only a checkpoint has them.
+  Lineage lineage;                  // The same.
 
   void begin_era(EraStart start, EraEnd end_of_last);
 

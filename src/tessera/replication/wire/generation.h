@@ -1,0 +1,41 @@
+// Each recovery of a group begins a new generation of it. See docs/protocol.md.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "tessera/replication/wire/ids.h"
+
+namespace tessera {
+
+// The first log format that has generations. A recovery switches its group to it.
+constexpr uint8_t kGenerationsFormat = 6;
+
+// Later ones are greater. A group that has never been recovered is in generation 0.
+enum class Generation : uint64_t {};
+constexpr uint64_t number(Generation generation) { return static_cast<uint64_t>(generation); }
+
+// The upper half is the clock's seconds, so that it also passes generations that nobody has
+// mentioned. The lower half is random, so that two operators never draw the same.
+constexpr Generation generation_after(Generation highest, UnixMs clock, uint64_t random) {
+  const uint64_t upper = std::max<uint64_t>((number(highest) >> 32) + 1, clock / 1000);
+  return Generation{upper << 32 | random >> 32};
+}
+
+// A generation, and what the recoveries that led to it knew of.
+struct Lineage {
+  using Growable = void;
+  Generation generation{};
+  Index founded{};  // The index of its first checkpoint.
+  // All below this were either continued, or given up by an operator who accepted a loss.
+  Generation floor{};
+  std::vector<Generation> earlier;  // Those from `floor` on that it has continued or called off.
+
+  // False if that generation may have sold what this one knows nothing of.
+  [[nodiscard]] bool supersedes(Generation other) const {
+    return other < floor || std::ranges::count(earlier, other) > 0;
+  }
+  bool operator==(const Lineage&) const = default;
+};
+
+}  // namespace tessera
