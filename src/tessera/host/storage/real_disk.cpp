@@ -106,8 +106,11 @@ class RealDisk::RealFile final : public File {
 
   void reserve() override {
     const uint64_t end = size();
-    // To ask again would give the next sync more to do.
-    if (!birth().has_reserve)
+    // Blocks that are there already may be the file system's own guess, which XFS takes back later
+    // unless somebody has asked. So it asks once, and not again: that gives the next sync more to
+    // do.
+    const Birth found = birth();
+    if (disk_.is_first_to_reserve(found) || !found.has_reserve)
       ::fallocate(fd_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(end), kReserveBytes);
     if (birth().has_reserve) reserve_at_ = end;
   }
@@ -160,6 +163,11 @@ void RealDisk::set_sync_delay(Duration delay) {
   const std::lock_guard lock(mutex_);
   sync_delay_ = delay;
   delay_changed_.notify_all();
+}
+
+bool RealDisk::is_first_to_reserve(const Birth& file) {
+  const std::lock_guard lock(mutex_);
+  return reserved_.emplace(file.inode, file.time_ns).second;
 }
 
 void RealDisk::wait_out_sync_delay() {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
+#include <set>
 
 #include "tessera/base/time.h"
 #include "tessera/host/storage/disk.h"
@@ -42,6 +43,7 @@ class RealDisk final : public Disk {
  private:
   class RealFile;
 
+  bool is_first_to_reserve(const Birth& file);
   void wait_out_sync_delay();
 
   const Writes writes_;
@@ -49,6 +51,7 @@ class RealDisk final : public Disk {
   std::mutex mutex_;
   std::condition_variable delay_changed_;
   Duration sync_delay_{};
+  std::set<std::pair<uint64_t, int64_t>> reserved_;  // The births of files with a reserve.
 };
 
 }  // namespace tessera::storage
