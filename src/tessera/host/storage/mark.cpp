@@ -192,6 +192,11 @@ bool Mark::has_foreign_writes(const FoundLog& log) const {
          std::ranges::any_of(log.salts_past_mark, is_foreign);
 }
 
+std::string Mark::find_misfit(const FoundLog& log) const {
+  if (!log.problem.empty() || !has_foreign_writes(log)) return log.problem;
+  return "the log has been written under another mark, so it was copied here";
+}
+
 Proof Mark::lead(std::shared_ptr<ProofRecord> record, std::optional<Proof> given) {
   record_ = std::move(record);
   const Proof proof = given ? *given : record_->proof_of(slot_digest(), whole_digest());
@@ -200,5 +205,10 @@ Proof Mark::lead(std::shared_ptr<ProofRecord> record, std::optional<Proof> given
 }
 
 void Mark::sync() { file_->sync(); }
+
+FoundLog read_log(Disk& disk, const Path& segments_folder, Checksum life, const Mark& mark) {
+  const RecordVisitor ignore = [](auto...) { return true; };
+  return read_log(disk, segments_folder, life, mark.end(), ignore, mark.carried());
+}
 
 }  // namespace tessera::storage

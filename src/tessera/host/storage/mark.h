@@ -53,7 +53,9 @@ class Mark {
   // Whether a start has written to this log under another mark, and so on another machine. `log`
   // must have been read against this one.
   [[nodiscard]] bool has_foreign_writes(const FoundLog& log) const;
-  // The same, or under this mark before it was rolled back.
+  // Why such a log cannot vote with this mark, or nothing.
+  [[nodiscard]] std::string find_misfit(const FoundLog& log) const;
+  // Whether it has such writes, or some under this mark before it was rolled back.
   [[nodiscard]] bool was_bypassed(const FoundLog& log) const;
   // A killed process may have left its last write unsynced. Call before the first move_to, which
   // overwrites the other block.
@@ -85,5 +87,8 @@ class Mark {
   Bytes carried_;
   std::shared_ptr<ProofRecord> record_;
 };
+
+// Judges the log against the mark, and visits no record.
+FoundLog read_log(Disk& disk, const Path& segments_folder, Checksum life, const Mark& mark);
 
 }  // namespace tessera::storage

@@ -16,12 +16,6 @@ auto find_stay(auto& stays, ReplicaId id, Incarnation incarnation) {
   });
 }
 
-wire::Stay latest_stay(const std::vector<wire::Stay>& stays, ReplicaId id,
-                       Incarnation incarnation) {
-  const auto found = find_stay(stays, id, incarnation);
-  return found == stays.end() ? wire::Stay{id, incarnation} : *found;
-}
-
 std::vector<Incarnation> voters_of(const Membership& membership) {
   std::vector<Incarnation> voters(membership.size());
   std::ranges::transform(membership.members, voters.begin(), &Member::incarnation);

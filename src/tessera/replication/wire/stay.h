@@ -44,6 +44,13 @@ struct Stay {
   [[nodiscard]] Stay claim() const { return {id, deed().incarnation, deed().number - 1, kDeedRun}; }
 };
 
+// That incarnation's among `stays`, or else the one that it began with.
+inline Stay latest_stay(const std::vector<Stay>& stays, ReplicaId id, Incarnation incarnation) {
+  const auto found = std::ranges::find_if(
+      stays, [=](const Stay& stay) { return stay.id == id && stay.incarnation == incarnation; });
+  return found == stays.end() ? Stay{id, incarnation} : *found;
+}
+
 // Whether the files that keep these stays began the line of that one.
 inline bool has_deed(const std::vector<Stay>& stays, const Stay& stay) {
   return stay.line() == 0 || std::ranges::any_of(stays, [&](const Stay& kept) {
