@@ -279,26 +279,38 @@ class Reader {
     return {std::exchange(at_, at_ + size), size};
   }
 
-  uint64_t get_varint() {
-    if (at_ != end_ && *at_ < 0x80) return *at_++;
+  // Returns the number and its end, which is null if it is malformed. It is static, so that a
+  // caller can keep its reader in registers.
+  [[gnu::noinline]] static std::pair<uint64_t, const uint8_t*> long_varint(const uint8_t* at,
+                                                                           const uint8_t* end) {
     uint64_t value = 0;
-    for (int shift = 0; at_ != end_; shift += 7) {
-      const uint8_t byte = *at_++;
+#pragma GCC unroll 10
+    for (int shift = 0; shift < 64; shift += 7) {
+      if (at == end) break;
+      const uint8_t byte = *at++;
       if (shift == 63 && byte > 1) break;
       value |= uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80) return value;
+      if (byte < 0x80) return {value, at};
     }
-    fail();
-    return 0;
+    return {0, nullptr};
+  }
+
+  uint64_t get_varint() {
+    if (at_ != end_ && *at_ < 0x80) [[likely]]
+      return *at_++;
+    const auto [value, next] = long_varint(at_, end_);
+    at_ = next;
+    if (next == nullptr) fail();
+    return value;
   }
 
   template <class T>
   void get_integer(T& value) {
     if constexpr (sizeof(T) == 1) {
-      const ByteView byte = take(1);
-      const bool valid = !byte.empty() && (!std::same_as<T, bool> || byte[0] <= 1);
-      if (!valid) fail();
-      value = valid ? static_cast<T>(byte[0]) : T{};
+      if (at_ != end_ && (!std::same_as<T, bool> || *at_ <= 1)) [[likely]]
+        return void(value = static_cast<T>(*at_++));
+      value = {};
+      fail();
     } else {
       uint64_t wide = get_varint();
       if constexpr (std::is_signed_v<T>) wide = (wide >> 1) ^ (0 - (wide & 1));
@@ -326,9 +338,14 @@ class Reader {
       if (extended) get_integer(added);
       const size_t fields = T::kFirstFields + added;
       if (fields > boost::pfr::tuple_size_v<T>) fail();
-      boost::pfr::for_each_field(value, [&](auto& field, auto place) {
+      boost::pfr::for_each_field(value, [&]<class Field>(Field& field, auto place) {
         if (place < T::kFirstFields || place < fields) return this->get_one(field);
-        field = {};  // What the writer leaves out, whatever the field's default.
+        // What the writer leaves out, whatever the field's default.
+        if constexpr (std::same_as<Field, std::string>) {
+          field.clear();  // An assignment would be a call.
+        } else {
+          field = {};
+        }
       });
     } else {
       extended ? fail() : get_one(value);

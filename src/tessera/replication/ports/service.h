@@ -45,7 +45,9 @@ class Service {
   // Comes before each entry's requests. If it has `stepped` over a gap, or its time is before the
   // last entry's, the service's deadlines move with it, and none comes nearer.
   virtual void begin_entry(const EntryStart& entry) = 0;
-  // A hint that changes nothing: these requests come next, so their cache misses can overlap.
+  // Optional, and changes no answer: these requests come next, so the service can do for all of
+  // them at once what each would need. They stay unchanged, and where they are, until they have
+  // been given to `write` or `read`, or until the next call of this or of begin_entry.
   virtual void expect(std::span<const Request> /*requests*/) {}
   // A repeated ID is answered with its original stamp and result.
   virtual void write(const Request& request, Stamp stamp, AnswerSink& sink) = 0;

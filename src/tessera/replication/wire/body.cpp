@@ -3,6 +3,7 @@
 #include <zstd.h>
 
 #include <bit>
+#include <tuple>
 
 #include "tessera/base/per_thread.h"
 
@@ -144,29 +145,40 @@ bool CoreReader::well_formed(const Packed& packed) {
 }
 
 uint8_t CoreReader::parse(Request& request) {
-  request = {.from_operator = from_operator_, .format = format_};
+  // A copy stays in registers. A failed reader stays failed, so only the last read is checked.
+  Reader reader = reader_;
+  const auto get = [&reader](auto&... fields) { std::ignore = reader.get(fields...); };
   uint8_t first = 0;
-  valid_ = reader_.get(first, request.scope);
-  request.kind = static_cast<RequestKind>(first & ~kAllFlags);
+  get(first, request.scope);
+  const auto kind = static_cast<RequestKind>(first & ~kAllFlags);
+  request.kind = kind;
+  request.from_operator = from_operator_;
+  request.format = format_;
   request.new_id = (first & kNewId) != 0;
-  if (request.kind != RequestKind::kRead) {
+  if (kind == RequestKind::kRead) {
+    request.id = {};
+  } else {
     request.id.client = header_.client;
-    if ((first & kOwnClient) != 0) valid_ &= reader_.get(request.id.client);
-    valid_ &= reader_.get(request.id.counter);
+    if ((first & kOwnClient) != 0) get(request.id.client);
+    get(request.id.counter);
   }
-  valid_ &= reader_.get(request.command);
-  if (request.kind == RequestKind::kKeptPayload) {
-    valid_ &= reader_.get(request.payload);
+  get(request.command);
+  request.payload = {};
+  request.payload_digest = {};
+  request.payload_checksum = {};
+  if (kind == RequestKind::kKeptPayload) {
+    get(request.payload);
     request.payload_size = static_cast<uint32_t>(request.payload.size());
   } else {
-    valid_ &= reader_.get(request.payload_size);
+    get(request.payload_size);
     if (request.payload_size > 0) {
-      if ((first & kPayloadDigest) != 0) valid_ &= reader_.get(request.payload_digest);
-      if ((first & kNewId) == 0) valid_ &= reader_.get(request.payload_checksum);
+      if ((first & kPayloadDigest) != 0) get(request.payload_digest);
+      if ((first & kNewId) == 0) get(request.payload_checksum);
     }
   }
-  valid_ &= request.kind <= RequestKind::kKeptPayload && request.payload_size <= kMaxPayloadBytes &&
-            request.command.size() <= kMaxCommandBytes;
+  valid_ = reader.get() && kind <= RequestKind::kKeptPayload &&
+           request.payload_size <= kMaxPayloadBytes && request.command.size() <= kMaxCommandBytes;
+  reader_ = reader;
   ++taken_;
   return first;
 }
