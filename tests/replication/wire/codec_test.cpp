@@ -78,7 +78,7 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
 TEST(Codec, TheLargestHeadOfAParcelFitsItsRoom) {
   wire::ParcelPiece piece{2 * wire::kFirstRelayed, Digest{}, wire::kMaxParcelBytes,
                           wire::kMaxParcelBytes};
-  piece.inside.us.fill(UINT32_MAX);
+  piece.inside_us.fill(piece.resend_us = UINT32_MAX);
   const wire::Feedback feedback{.members_since = Index{uint64_t{1} << 40},
                                 .grant = kLargestGrant,
                                 .reserve_bytes = UINT32_MAX,

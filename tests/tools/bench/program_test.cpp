@@ -125,6 +125,15 @@ TEST_F(Program, StrikesWithEveryActionAndStillPasses) {
   EXPECT_EQ(number("/check/replicas_compared"), 5);
 }
 
+TEST_F(Program, LosesAnswersAndStopsAReplicaAndNamesTheCause) {
+  const Ran ran = bench(R"(--groups 1 --setting log_bytes=16777216 --set duration_s=1 \
+      --set network.links=all --set network.loss=0.1 --set 'fault=[
+      {at_s=0, action="stutter", target="leader", share=0.3}]')");
+  ASSERT_EQ(ran.code, 0) << ran.output;
+  EXPECT_NE(ran.output.find("1 of 1 struck"), std::string::npos) << ran.output;
+  EXPECT_GT(number("/stages_ms/median/resend") + number("/stages_ms/slowest/resend"), 0);
+}
+
 TEST_F(Program, ChecksShortHoldsAcrossMovesAndAnOutage) {
   const Ran ran = bench(R"(--groups 2 --setting log_bytes=16777216 --set duration_s=10 \
       --set moves_per_s=10 --set inventory.hold_ttl_s=0.5 --set 'fault=[

@@ -65,6 +65,9 @@ TEST(Parse, NamesTheKeyAndTheProblem) {
       {"mix.hold_standing=1", "when inventory.standing is"},
       {"fault[0].action=slow_disk", "fault[0].sync_delay_ms is missing"},
       {"fault[0].loss=0.5", "goes only with"},
+      {"fault[0].action=stutter", "fault[0].share is missing"},
+      {"fault[0].stops_ms=[1, 2]", "stops_ms goes only with"},
+      {"network.links=some", "one of clients, all"},
   };
   for (const auto& [override, expected] : cases) {
     EXPECT_NE(complaint({override}).find(expected), std::string::npos) << complaint({override});

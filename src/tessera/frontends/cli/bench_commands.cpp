@@ -160,6 +160,8 @@ bench::Results run_on_running_cluster(const BenchFlags& flags, bench::Plan& plan
         datagram_bytes, flags.config));
   }
   apply_settings(flags, plan.workload, plan.cluster.settings);
+  if (plan.workload.network.every_link)
+    throw std::runtime_error("network.links = \"all\" takes --groups");
   if (!plan.workload.faults.empty()) {
     fmt::print(stderr, "The workload's faults are not injected: that takes --groups\n");
   }

@@ -157,6 +157,10 @@ struct Faults {
   bool disk_hung = false;
   bool disk_full = false;
   int64_t clock_offset_ms = 0;  // Added to the wall clock.
+  // As on a lossy link to each receiver: the part of what it sends that is lost, and the mean
+  // length of a run of those losses, in thousandths.
+  uint32_t link_loss_ppm = 0;
+  uint32_t link_burst_thousandths = 0;
 };
 
 constexpr Faults kIsolated{

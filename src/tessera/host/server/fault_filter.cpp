@@ -5,7 +5,10 @@ namespace tessera::server {
 FaultFilter::FaultFilter(const admin::Faults& faults, std::vector<Address> peers, uint64_t seed)
     : faults_(faults),
       peers_(std::move(peers)),
-      loss_({.shared = faults.loss_ppm / 1e6, .seed = seed}) {}
+      loss_({.rate = faults.link_loss_ppm / 1e6,
+             .burst = faults.link_burst_thousandths / 1e3,
+             .shared = faults.loss_ppm / 1e6,
+             .seed = seed}) {}
 
 bool FaultFilter::lets_in(Address from, KeyKind key) {
   const bool blocked =
@@ -16,7 +19,7 @@ bool FaultFilter::lets_in(Address from, KeyKind key) {
 bool FaultFilter::lets_out(Address to, KeyKind key) {
   const bool blocked =
       key == KeyKind::kReplica ? names(faults_.mute_to, to) : faults_.mute_to_clients;
-  return !blocked && !loss_.lost_for_all();
+  return !blocked && !loss_.lost_for_all() && loss_.copies_for(to) > 0;
 }
 
 bool FaultFilter::names(ReplicaSet peers, Address address) const {

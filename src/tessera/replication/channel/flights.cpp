@@ -87,9 +87,8 @@ void Flights::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView
   if (is_a_twins(piece.body, flight)) return;
   format_ = std::max(format_, piece.format);
   const Duration wait = now - flight.sent;
-  const Duration inside(
-      std::accumulate(piece.inside.us.begin(), piece.inside.us.end(), int64_t{0}));
-  Stages stages = piece.inside;
+  Stages stages = piece.inside();
+  const Duration inside(std::accumulate(stages.us.begin(), stages.us.end(), int64_t{0}));
   stages[Stage::kTrips] = std::clamp<int64_t>((wait - inside).count(), 0, UINT32_MAX);
   // After a repeat or an outage, nothing says how much of the wait was spent on the way.
   const bool plain = !flight.resent && flight.sent > credit_.outage_heard();

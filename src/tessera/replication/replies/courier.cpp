@@ -156,15 +156,14 @@ void Courier::give_up(const wire::BodyRef& ref) {
 
 void Courier::send(const wire::BodyRef& ref, const bodies::Body& body, uint8_t format,
                    ByteView parcel, const Stages& inside) {
-  wire::ParcelPiece head{.sequence = ref.key.id.sequence,
-                         .inside = inside,
-                         .body = wire::name_of(ref.key.digest),
-                         .format = format};
+  wire::ParcelPiece head{
+      .sequence = ref.key.id.sequence, .body = wire::name_of(ref.key.digest), .format = format};
+  head.set_inside(inside);
   if (!relay_.packed_here(ref)) return send_to(ref.key.id.run, ref.origin, head, parcel);
   relay_.split(ref.key.id.sequence, parcel, [&](const Relay::Part& part, ByteView its_own) {
     head.sequence = part.id.sequence;
     head.body = part.name;
-    head.inside[Stage::kEntry] =
+    head.inside_us[static_cast<size_t>(Stage::kEntry)] =
         inside[Stage::kEntry] + std::max(body.first_seen - part.arrived, 0us).count();
     send_to(part.id.run, part.origin, head, its_own);
   });

@@ -93,7 +93,8 @@ void Duty::count_reply(Cause cause) {
   if (cause == Cause::kProbe) ++counters.probe_replies;
 }
 
-Stages Duty::stages_of(const Recent& recent, const bodies::Body& body) const {
+Stages Duty::stages_of(const Debt& debt, const bodies::Body& body) const {
+  const Recent& recent = *debt.recent;
   const consensus::EntryTimes& times = recent.entry->times;
   Stages stages;
   Instant began = std::min(body.first_seen, times.named);
@@ -107,7 +108,9 @@ Stages Duty::stages_of(const Recent& recent, const bodies::Body& body) const {
   end(Stage::kMark, times.synced);
   end(Stage::kCommit, times.committed);
   end(Stage::kApply, recent.applied);
-  end(Stage::kKeeper, context_.now);
+  // A stand-in that can answer as soon as it is called on has not waited for any keeper.
+  const bool was_ready = debt.cause != Cause::kAssigned && debt.judged == 1;
+  end(was_ready ? Stage::kResend : Stage::kKeeper, context_.now);
   return stages;
 }
 
@@ -118,11 +121,12 @@ bool Duty::pay(Debt& debt) {
     recent.safe = keeping_.safe(*entry);
     recent.orphans = keeping_.orphans(*entry);
   }
+  ++debt.judged;
   const uint64_t safe = recent.safe & debt.bodies;
   debt.bodies &= ~safe;
   recent.owed &= ~safe;
   for_each_body(safe, [&](size_t i) {
-    const Stages stages = stages_of(*debt.recent, *entry->held[i]);
+    const Stages stages = stages_of(debt, *entry->held[i]);
     for (auto stage = static_cast<size_t>(Stage::kEntry); stage < waits_.size(); ++stage) {
       waits_[stage].add(stages.us[stage]);
     }

@@ -58,6 +58,7 @@ class Duty {
     Instant since;
     Instant next_want;
     bool wanted = false;
+    uint64_t judged = 0;  // How often its copies have been counted.
   };
 
   // In a full group all are late, and stepping in for them takes what would have served others.
@@ -67,7 +68,7 @@ class Duty {
   void owe(const std::shared_ptr<Recent>& recent, uint64_t bodies, Cause cause);
   // Returns whether the debt is settled.
   bool pay(Debt& debt);
-  [[nodiscard]] Stages stages_of(const Recent& recent, const bodies::Body& body) const;
+  [[nodiscard]] Stages stages_of(const Debt& debt, const bodies::Body& body) const;
   void count_reply(Cause cause);
   // Answers the entries that were applied `delay` ago, if their replier has not got as far.
   void stand_by(size_t& watched, Duration delay, Index wire::Status::*progress);

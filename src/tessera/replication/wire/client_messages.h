@@ -126,10 +126,22 @@ struct ParcelPiece {
   uint32_t total = 0;
   uint32_t offset = 0;
   bool last = false;
-  Stages inside;  // From kEntry on.
+  std::array<uint32_t, static_cast<size_t>(Stage::kResend)> inside_us{};  // From kEntry on.
   // Release 0.2.0 sends neither.
   BodyName body;
-  uint8_t format = 0;  // Of the body's entry. Pieces that were asked for lack it.
+  uint8_t format = 0;      // Of the body's entry. Pieces that were asked for lack it.
+  uint32_t resend_us = 0;  // The last stage.
+
+  [[nodiscard]] Stages inside() const {
+    Stages stages;
+    std::ranges::copy(inside_us, stages.us.begin());
+    stages[Stage::kResend] = resend_us;
+    return stages;
+  }
+  void set_inside(const Stages& stages) {
+    std::copy_n(stages.us.begin(), inside_us.size(), inside_us.begin());
+    resend_us = stages[Stage::kResend];
+  }
 };
 
 // "Send me this body again."
@@ -185,6 +197,6 @@ struct ToClient {
   Run run;  // The client's, so that a reply to an earlier process on its port is ignored.
   ClientNews news;
 };
-constexpr size_t kMaxParcelHeadBytes = 168;
+constexpr size_t kMaxParcelHeadBytes = 176;
 
 }  // namespace tessera::wire

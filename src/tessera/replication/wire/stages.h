@@ -17,10 +17,12 @@ enum class Stage : uint8_t {
   kCommit,  // The rest of the majority's syncs, and word of them.
   kApply,
   kKeeper,  // Until a majority has synced the payloads too.
+  kResend,  // The answer was ready, but lost or not sent: until it was asked for, or a standby sent
+            // it.
 };
 
-constexpr std::array<std::string_view, 9> kStageNames{"body", "trips",  "entry", "append", "log",
-                                                      "mark", "commit", "apply", "keeper"};
+constexpr std::array<std::string_view, 10> kStageNames{
+    "body", "trips", "entry", "append", "log", "mark", "commit", "apply", "keeper", "resend"};
 
 // In microseconds.
 struct Stages {

@@ -4,6 +4,7 @@
 
 #include "tessera/host/net/poll.h"
 #include "tessera/tools/bench/replicas.h"
+#include "tessera/tools/bench/stutter.h"
 
 namespace tessera::bench {
 namespace {
@@ -43,6 +44,7 @@ Duration Injector::elapsed() const { return net::now() - start_; }
 
 std::vector<Strike> Injector::run(Instant start, const std::stop_token& stop) {
   start_ = start;
+  make_links_lossy();
   const std::vector<workload::Fault>& faults = plan_.workload.faults;
   const Duration duration = plan_.workload.duration;
   auto next = faults.begin();
@@ -74,6 +76,11 @@ std::vector<Strike> Injector::run(Instant start, const std::stop_token& stop) {
   for (; next != faults.end(); ++next) done_.push_back({*next});
   std::ranges::stable_sort(done_, {}, [](const Strike& strike) { return strike.fault.at; });
   return done_;
+}
+
+void Injector::make_links_lossy() {
+  if (!plan_.workload.network.every_link) return;
+  for (const admin::Target target : admin_.all_targets()) send_faults(target);
 }
 
 void Injector::enqueue(const workload::Fault& fault) {
@@ -128,7 +135,8 @@ std::vector<admin::Target> Injector::choose_victims(const workload::Fault& fault
       leader = {target};
       newest = report->term;
     }
-    if (!report->ready || suffers(target, {Action::kSlowDisk, Action::kLossy})) continue;
+    if (!report->ready || suffers(target, {Action::kSlowDisk, Action::kLossy, Action::kStutter}))
+      continue;
     ++healthy;
     if (report->role == Role::kFollower) followers.push_back(target);
   }
@@ -142,7 +150,7 @@ std::vector<admin::Target> Injector::choose_victims(const workload::Fault& fault
   return {followers[followers_chosen_++ % followers.size()]};
 }
 
-void Injector::begin(const Active& active) {
+void Injector::begin(Active& active) {
   const admin::Target victim = active.victims.front();
   tell(workload::kActionNames[static_cast<size_t>(active.strike.fault.action)], active.strike);
   switch (active.strike.fault.action) {
@@ -158,6 +166,8 @@ void Injector::begin(const Active& active) {
     case Action::kSlowDisk:
     case Action::kLossy:
       return send_faults(victim);
+    case Action::kStutter:
+      active.stutter = stutter(testbed_, victim, active.strike.fault, plan_.workload.seed);
   }
 }
 
@@ -174,8 +184,9 @@ void Injector::wipe(admin::Target victim) {
 
 void Injector::end(Active active) {
   const Action action = active.strike.fault.action;
-  const bool injected =
-      action == Action::kIsolate || action == Action::kSlowDisk || action == Action::kLossy;
+  active.stutter = {};
+  const bool injected = action == Action::kIsolate || action == Action::kSlowDisk ||
+                        action == Action::kLossy || action == Action::kStutter;
   for (const admin::Target victim : active.victims) {
     if (is_stopped(victim)) continue;  // The fault that stops it will bring it back.
     testbed_.with([&](auto& cluster) {
@@ -183,7 +194,8 @@ void Injector::end(Active active) {
       if (!injected) cluster.start(victim);
     });
     // A new process has none, but one that was paused may have missed a change.
-    const bool any = suffers(victim, {Action::kIsolate, Action::kSlowDisk, Action::kLossy});
+    const bool any = plan_.workload.network.every_link ||
+                     suffers(victim, {Action::kIsolate, Action::kSlowDisk, Action::kLossy});
     if (any || injected || action == Action::kPause) send_faults(victim);
   }
   active.strike.ended = elapsed();
@@ -204,6 +216,10 @@ bool Injector::is_stopped(admin::Target target) const {
 
 admin::Faults Injector::faults_on(admin::Target target) const {
   admin::Faults faults = suffers(target, {Action::kIsolate}) ? admin::kIsolated : admin::Faults{};
+  if (const workload::Network& network = plan_.workload.network; network.every_link) {
+    faults.link_loss_ppm = std::lround(network.loss * 1e6);
+    faults.link_burst_thousandths = std::lround(network.loss_burst * 1e3);
+  }
   for (const Active& active : active_) {
     if (std::ranges::count(active.victims, target) == 0) continue;
     const workload::Fault& fault = active.strike.fault;

@@ -33,6 +33,7 @@ class Injector {
     Strike strike;
     std::vector<admin::Target> victims;
     Duration until{};
+    std::jthread stutter;
   };
   // What a group's replicas say of themselves, by number. Absent for those that don't answer.
   using Reports = std::vector<std::optional<replica::Report>>;
@@ -43,7 +44,7 @@ class Injector {
   Reports survey(GroupId group);
   [[nodiscard]] std::vector<admin::Target> choose_victims(const workload::Fault& fault,
                                                           GroupId group, const Reports& reports);
-  void begin(const Active& active);
+  void begin(Active& active);
   void wipe(admin::Target victim);
   void end(Active active);
   [[nodiscard]] bool suffers(admin::Target target,
@@ -51,6 +52,8 @@ class Injector {
   [[nodiscard]] bool is_stopped(admin::Target target) const;
   [[nodiscard]] admin::Faults faults_on(admin::Target target) const;
   void send_faults(admin::Target target);
+  // Gives every replica the workload's loss, if that is for all links.
+  void make_links_lossy();
   void tell(std::string_view what, const Strike& strike) const;
 
   const Plan& plan_;

@@ -201,6 +201,7 @@ void add_conditions(json::object& report, const Plan& plan, const Results& resul
   const IdKind ids = plan.gateways.urls.empty() ? workload.traffic.request_ids : keys;
   report["request_ids"] = workload::kIdKindNames[static_cast<size_t>(ids)];
   report["loss"] = workload.network.loss;
+  report["lossy_links"] = workload.network.every_link ? "all" : "clients";
   report["settings"] = json::value_from(config::changed_settings(plan.cluster.settings));
 }
 

@@ -36,7 +36,8 @@ std::vector<Fault> random_faults(uint64_t seed, Duration duration, uint32_t grou
   Duration later_end{};
   while (true) {
     if (deck.empty()) {
-      for (size_t i = 0; i < kActionNames.size(); ++i) deck.push_back(static_cast<Action>(i));
+      for (size_t i = 0; i <= static_cast<size_t>(Action::kLossy); ++i)
+        deck.push_back(static_cast<Action>(i));
     }
     std::swap(deck[random.below(deck.size())], deck.back());
     Fault fault = random_fault(deck.back(), random, groups);

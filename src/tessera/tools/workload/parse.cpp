@@ -24,6 +24,7 @@ constexpr double kMaxClients = 20'000;
 constexpr double kMaxOverload = 1000;
 constexpr uint32_t kDefaultRetryMax = 3;
 constexpr uintmax_t kMaxFileBytes = kMiB;
+constexpr Span kDefaultStops{2ms, 10ms};
 
 Inventory read_inventory(Fields fields) {
   const auto count = [&](std::string_view key, Bounds bounds) {
@@ -161,6 +162,7 @@ Network read_network(Fields fields) {
   network.loss_burst = fields.number("loss_burst", {1, 1e6}).value_or(1);
   network.shared_loss = fields.number("shared_loss", kShare).value_or(0);
   network.duplicate = fields.number("duplicate", kShare).value_or(0);
+  network.every_link = fields.word("links", {"clients", "all"}) == 1;
   network.max_datagram_bytes = fields.whole("max_datagram_bytes", {kMinDatagramBytes, UINT16_MAX});
   fields.finish();
   return network;
@@ -191,7 +193,14 @@ Fault read_fault(Fields& fields) {
   if (fault.action == Action::kSlowDisk)
     fault.sync_delay = fields.need("sync_delay_ms", sync_delay);
   if (fault.action == Action::kLossy) fault.loss = fields.need("loss", loss);
+  const std::optional<double> share = fields.number("share", {0.001, 0.999});
+  const std::optional<Span> stops = fields.span("stops_ms");
+  if (fault.action == Action::kStutter) fault.share = fields.need("share", share);
+  fault.stops = stops.value_or(kDefaultStops);
   fields.finish();
+  if ((share || stops) && fault.action != Action::kStutter)
+    fields.fail(share ? "share" : "stops_ms", "goes only with action = \"stutter\"");
+  if (fault.stops.high == 0us) fields.fail("stops_ms", "must end above 0");
   if (sync_delay && fault.action != Action::kSlowDisk) {
     fields.fail("sync_delay_ms", "goes only with action = \"slow_disk\"");
   }

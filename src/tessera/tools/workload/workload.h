@@ -93,10 +93,20 @@ struct Network {
   double loss_burst = 1;
   double shared_loss = 0;
   double duplicate = 0;
+  bool every_link = false;  // What replicas send has `loss` and `loss_burst` too.
   std::optional<uint32_t> max_datagram_bytes;
 };
 
-enum class Action : uint8_t { kKill, kPause, kIsolate, kWipe, kRestartGroup, kSlowDisk, kLossy };
+enum class Action : uint8_t {
+  kKill,
+  kPause,
+  kIsolate,
+  kWipe,
+  kRestartGroup,
+  kSlowDisk,
+  kLossy,
+  kStutter
+};
 enum class Target : uint8_t { kLeader, kFollower };
 enum class GroupChoice : uint8_t { kBusiest, kAll, kNumbered };
 
@@ -109,6 +119,8 @@ struct Fault {
   uint32_t group = 0;     // For kNumbered.
   Duration sync_delay{};  // For kSlowDisk.
   double loss = 0;        // For kLossy.
+  double share = 0;       // For kStutter: the part of the time that it is stopped,
+  Span stops;             // and how long each stop lasts.
 };
 
 struct Workload {
@@ -135,7 +147,7 @@ inline const std::vector<std::string_view> kPayloadKindNames = {"random", "json"
 inline const std::vector<std::string_view> kIdKindNames = {"counted", "random"};
 inline const std::vector<std::string_view> kTargetNames = {"leader", "follower"};
 inline const std::vector<std::string_view> kActionNames = {
-    "kill", "pause", "isolate", "wipe", "restart_group", "slow_disk", "lossy"};
+    "kill", "pause", "isolate", "wipe", "restart_group", "slow_disk", "lossy", "stutter"};
 
 inline double seconds_of(Duration duration) {
   return std::chrono::duration<double>(duration).count();
