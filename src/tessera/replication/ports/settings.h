@@ -40,7 +40,8 @@ struct Settings {
   // Under load a client sends a group bodies no more often than this share of its least wait.
   size_t batch_percent_of_round_trip = 25;
   // A group's clients share this rate of bodies, as far as a wait of 10 ms brings them to it. Once
-  // it would take twice that, thin clients send through a follower.
+  // it would take twice that, thin clients send through a follower. While no replica has a queue,
+  // the group takes up to twice the rate.
   size_t bodies_per_s = 8000;
   // With Copies::kAuto, a replica is given no more than this, unless a majority needs it.
   size_t thin_above_bytes_per_s = 80 * kMiB;

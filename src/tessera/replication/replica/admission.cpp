@@ -127,15 +127,21 @@ void Admission::set_window(Duration queue, bool held_back, Duration commit_time,
       grant.quota_bytes, grant.relay ? std::min<double>(queueable, wire::kThinBytes) : 0);
 }
 
+// A reply waits for each of its keepers, so the worst replica counts, and not only the quorum. Its
+// queue is also the first sign that the group is nearly full.
+void Admission::note_worst_queue(Duration queue, Duration elapsed) {
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (roster_.alive(id)) queue = std::max(queue, Duration(roster_[id].status.intake_wait_us));
+  }
+  worst_queue_ = std::max(worst_queue_ * std::exp(-(1.0 * elapsed / kMemory)),
+                          std::min(1.0 * queue / peers::Paths::kStanding, 1.0));
+}
+
 void Admission::set_pace(Duration commit_time, size_t clients, wire::Grant& grant) {
   const Duration fair = Duration(1s) * clients / context_.settings.bodies_per_s;
   // The relays share the work, and the gap bounds what a rush sends them before it hears a grant.
   const Duration longest = std::max<Duration>(fair / 4, kLongestGap);
-  // Clients that seldom send leave their part to the others. It moves more slowly than the rate is
-  // measured, or it would swing.
-  const double used = sends_per_s_ / context_.settings.bodies_per_s;
-  busy_part_ = std::clamp(busy_part_ * std::pow(used, 1.0 / 16), 0.5, 1.0);
-  const auto shared = std::chrono::duration_cast<Duration>(fair * busy_part_);
+  const auto shared = std::chrono::duration_cast<Duration>(fair * gap_part());
   // Beside a slow commit a longer wait costs little, and bodies would pile up behind it.
   const Duration gap =
       std::max(std::min(shared, longest), std::min(commit_time / 8, Shedding::kShedAfter));
@@ -176,6 +182,7 @@ void Admission::review(Duration oldest, Duration commit_time, size_t clients, wi
   weigh_load(elapsed);
   const Duration queue = is_a_hiccup(over_noise) ? 0us : over_noise;
   smooth_queue_ += std::chrono::duration_cast<Duration>((queue - smooth_queue_) * weight);
+  note_worst_queue(queue, elapsed);
   set_pace(commit_time, clients, grant);
   // The log has no room, or the repliers have none. Entries are otherwise a heartbeat apart at
   // most.

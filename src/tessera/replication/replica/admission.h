@@ -43,6 +43,10 @@ class Admission {
 
   [[nodiscard]] double sends_per_s() const { return sends_per_s_; }
   [[nodiscard]] double bytes_per_s() const { return bytes_per_s_; }
+  // The gaps between batches are this part of their longest. Smaller batches wait less but cost
+  // more for each call, so it is a half without a queue, and the whole well before the window is
+  // cut.
+  [[nodiscard]] double gap_part() const { return std::min(0.5 + worst_queue_, 1.0); }
 
  private:
   // The queue at the quorum's slowest member, or on the way into the leader.
@@ -62,6 +66,7 @@ class Admission {
   [[nodiscard]] bool is_a_hiccup(Duration queue);
   void set_window(Duration queue, bool held_back, Duration commit_time, size_t clients,
                   wire::Grant& grant);
+  void note_worst_queue(Duration queue, Duration elapsed);
   void set_pace(Duration commit_time, size_t clients, wire::Grant& grant);
 
   const peers::Context& context_;
@@ -81,7 +86,7 @@ class Admission {
   double bytes_per_s_ = 0;
   double sends_per_s_ = 0;
   double best_sends_per_s_ = 0;  // Fading.
-  double busy_part_ = 1;         // Of the clients: those that send a body after every gap.
+  double worst_queue_ = 0;       // At any replica, as a part of a standing one. Fading.
   bool light_ = !roster_.grant().busy;
   double burst_s_ = 0;  // How far the load has run ahead of a light one.
   Duration smooth_queue_{};

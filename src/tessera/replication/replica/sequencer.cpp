@@ -59,8 +59,9 @@ Duration Sequencer::entry_gap(const consensus::Leader& leader) const {
   // Under load, fewer entries mean fewer syncs and statuses, and a parity that is worth its bytes.
   const double load =
       admission_.bytes_per_s() / std::max<size_t>(settings.thin_above_bytes_per_s, 1);
+  const double most = 12 * admission_.gap_part();
   const auto gap =
-      std::chrono::duration_cast<Duration>(settings.entry_gap * std::clamp(2 * load, 1.0, 12.0));
+      std::chrono::duration_cast<Duration>(settings.entry_gap * std::clamp(2 * load, 1.0, most));
   // Slow commits must not fill the repliers' queues with small entries.
   return std::max(gap, std::min(leader.commit_time() / 32, settings.heartbeat));
 }

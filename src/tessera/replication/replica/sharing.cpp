@@ -26,10 +26,11 @@ void Sharing::watch() {
 void Sharing::review_rooms(ReplicaSet able) {
   const Duration elapsed =
       std::min(context_.now - std::exchange(reviewed_, context_.now), context_.settings.heartbeat);
-  const auto adjust = [elapsed](double& room, Duration late) {
+  const Duration shrinks_in = roster_.grant().grant.sheds() ? kShrinksIn : kShrinksGentlyIn;
+  const auto adjust = [elapsed, shrinks_in](double& room, Duration late) {
     const Duration excess = std::clamp<Duration>(late - kTolerated, 0us, kMostCounted);
     if (excess >= kMostCounted / 4) TESSERA_MARK("keeper is late");
-    room *= std::exp(-(excess / 1.0ms) * (1.0 * elapsed / kShrinksIn));
+    room *= std::exp(-(excess / 1.0ms) * (1.0 * elapsed / shrinks_in));
     room = std::clamp(room + 1.0 * elapsed / kGrowsIn * std::sqrt(room), kLeastRoom, 1.0);
   };
   for (ReplicaId id = 0; id < context_.size(); ++id) {

@@ -15,6 +15,9 @@ class Sharing {
   // standing queue, and grows back in the second.
   static constexpr Duration kShrinksIn = 400ms;
   static constexpr Duration kGrowsIn = 1s;
+  // Until the group is full a room shrinks in this time instead. Near the capacity, a quick move
+  // of a late replica's share makes the next one late, and so on, until the group sheds calls.
+  static constexpr Duration kShrinksGentlyIn = 800ms;
   static constexpr Duration kMostCounted = 40ms;
   // Even the worst keeps a little, which shows when it has recovered.
   static constexpr double kLeastRoom = 0.02;
