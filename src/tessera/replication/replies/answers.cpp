@@ -11,7 +11,7 @@ constexpr size_t kEnoughBytes = kMiB;
 // Writes' answers up to this size get as much again, so that a sale does not wait for large ones.
 constexpr size_t kSmallAnswerBytes = kKiB;
 
-class Collector : public AnswerSink {
+class Collector final : public AnswerSink {
  public:
   Collector(Answers& answers, uint16_t request) : answers_(answers), request_(request) {}
 
@@ -29,20 +29,77 @@ class Collector : public AnswerSink {
   uint16_t request_;
 };
 
-// A write runs whether or not its answer fits. Its client sends it again, and gets the stored one.
-class WriteCollector final : public Collector {
+// Takes the answers of an entry's writes. Every replica keeps them, so it spares them most of the
+// encoding: a stamp seldom differs from the one before in more than its first two bytes.
+class WriteCollector final : public AnswerSink {
  public:
-  WriteCollector(Answers& answers, uint16_t request)
-      : Collector(answers, request), parcel_(answers.parcel) {}
-
-  [[gnu::flatten]] void answer(Stamp stamp, ByteView result) override {
-    const size_t full = result.size() <= kSmallAnswerBytes ? 2 * kEnoughBytes : kEnoughBytes;
-    if (parcel_.size() >= full) return Collector::answer(wire::ParcelAnswer::kNoRoom, {});
-    Collector::answer(stamp, result);
+  // The next answer is to that request.
+  void turn_to(Answers& answers, uint16_t request) {
+    request_ = request;
+    if (&answers == answers_) return;
+    flush();
+    answers_ = &answers;
+  }
+  // Moves what is staged to its parcel.
+  void flush() {
+    if (staged_ > 0) append(answers_->parcel, {stage_.data(), std::exchange(staged_, 0)});
   }
 
+  // Encodes a wire::ParcelAnswer.
+  void answer(Stamp stamp, ByteView result) override {
+    if (stamp.position < kTwoBytes || result.size() >= kOneByte ||
+        answers_->parcel.size() >= kEnoughBytes) [[unlikely]] {
+      return answer_in_full(stamp, result);
+    }
+    if (stamp.time != model_.time || (stamp.position ^ model_.position) >= kTwoBytes) [[unlikely]]
+      take_as_model(stamp);
+    uint8_t* at = &stage_[staged_];
+    if (request_ >= kOneByte) *at++ = static_cast<uint8_t>(request_ | kOneByte);
+    *at++ = static_cast<uint8_t>(request_ >= kOneByte ? request_ / kOneByte : request_);
+    std::memcpy(at, model_bytes_.data(), model_bytes_.size());
+    at[0] = static_cast<uint8_t>(stamp.position | kOneByte);
+    at[1] = static_cast<uint8_t>(stamp.position / kOneByte | kOneByte);
+    at += model_size_;
+    *at++ = static_cast<uint8_t>(result.size());
+    staged_ = at + result.size() - stage_.data();
+    std::copy_n(result.data(), result.size(), at);
+    if (staged_ >= kStageBytes) flush();
+  }
+  void defer(LateAnswer late) override { Collector(*answers_, request_).defer(std::move(late)); }
+
  private:
-  const Bytes& parcel_;
+  // The numbers below these take so many bytes.
+  static constexpr uint64_t kOneByte = 0x80;
+  static constexpr uint64_t kTwoBytes = kOneByte * kOneByte;
+  static_assert(kMaxRequestsPerBody <= kTwoBytes);
+  static constexpr size_t kMostStampBytes = 20;
+  static constexpr size_t kStageBytes = 2 * kKiB;
+
+  [[gnu::noinline]] void take_as_model(Stamp stamp) {
+    Bytes unused;
+    Writer writer(unused);
+    const ByteView bytes = writer.view_of(model_ = stamp);
+    model_size_ = bytes.size();
+    std::ranges::copy(bytes, model_bytes_.begin());
+  }
+
+  // A write runs whether or not its answer fits. Its client sends it again, and gets the stored
+  // one.
+  [[gnu::noinline]] void answer_in_full(Stamp stamp, ByteView result) {
+    flush();
+    const size_t full = result.size() <= kSmallAnswerBytes ? 2 * kEnoughBytes : kEnoughBytes;
+    Collector collector(*answers_, request_);
+    if (answers_->parcel.size() >= full) return collector.answer(wire::ParcelAnswer::kNoRoom, {});
+    collector.answer(stamp, result);
+  }
+
+  Answers* answers_ = nullptr;
+  uint16_t request_ = 0;
+  Stamp model_;
+  size_t model_size_ = 0;
+  std::array<uint8_t, kMostStampBytes> model_bytes_{};
+  size_t staged_ = 0;
+  std::array<uint8_t, kStageBytes + 2 + kMostStampBytes + kOneByte> stage_;
 };
 
 void run_read(Service& service, const Request& request, uint16_t number, Stamp stamp,
@@ -71,18 +128,21 @@ class Batcher {
     service_.expect(std::span(requests_).first(count_));
     for (size_t i = 0; i < count_; ++i) {
       const auto [answers, number] = origins_[i];
-      const Bytes& parcel = answers->writes.parcel;
-      prefetch(parcel.data() + std::min(parcel.size() + 2 * kCacheLineBytes, parcel.capacity()));
       const Stamp stamp{position_of(entry_.index, applied_.requests++), entry_.time};
       if (requests_[i].kind == RequestKind::kRead) {
         answers->has_reads = true;
         if (answers->reads) run_read(service_, requests_[i], number, stamp, *answers->reads);
       } else {
-        WriteCollector collector(answers->writes, number);
-        service_.write(requests_[i], stamp, collector);
+        writes_.turn_to(answers->writes, number);
+        service_.write(requests_[i], stamp, writes_);
       }
     }
     count_ = 0;
+  }
+
+  void finish() {
+    run();
+    writes_.flush();
   }
 
  private:
@@ -95,6 +155,7 @@ class Batcher {
   std::array<Request, kBatchRequests> requests_;
   std::array<std::pair<BodyAnswers*, uint16_t>, kBatchRequests> origins_;
   size_t count_ = 0;
+  WriteCollector writes_;
 };
 
 }  // namespace
@@ -108,7 +169,6 @@ void Answers::fetch() {
 }
 
 AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, uint64_t answered_here) {
-  constexpr size_t kUsualAnswerBytes = 40;
   AppliedEntry applied{.bodies = std::vector<BodyAnswers>(entry->held.size())};
   for (const auto& body : entry->held) {
     // Another core wrote it. Past its start, the processor sees the pattern by itself.
@@ -123,11 +183,10 @@ AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, uint64_t a
     wire::CoreReader reader(entry->held[i]->content.core(), entry->bodies[i].origin.from_operator,
                             entry->format());
     answers.writes.format = entry->format();
-    answers.writes.parcel.reserve(reader.header().requests * kUsualAnswerBytes);
     if ((answered_here >> i & 1) != 0) answers.reads.emplace();
     batcher.add_body(reader, answers);
   }
-  batcher.run();
+  batcher.finish();
   applied.state = service.sample_state();
   applied.entry = std::move(entry);
   return applied;
