@@ -80,8 +80,10 @@ class Rig {
     if (request.kind == RequestKind::kRead) {
       own_->read(&show, request, stamp, capture);
     } else {
-      owner.apply(request, stamp, capture,
-                  [&](tenants::Turn& turn) { return own_->decide(turn, request, now_); });
+      owner.apply(
+          request, stamp, capture,
+          [&](tenants::Turn& turn) { return own_->decide(turn, request, now_); },
+          own_->tenants().take_foreseen(request));
     }
     return capture;
   }

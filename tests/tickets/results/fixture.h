@@ -88,9 +88,20 @@ class ResultsTest : public testing::Test {
                           .payload_checksum = {payload},
                           .format = format_,
                           .new_id = new_id_};
-    Bytes result;
-    results_of(event).apply(request, stamp_, sink_,
-                            [&] { return ByteView(result = encode(++runs_)); });
+    Results& results = results_of(event);
+    Claim claim;
+    // Every other request takes the way of a batch, so that tests cover both.
+    const bool foreseen = stamp_.position % 2 == 0;
+    if (foreseen) {
+      results.foresee(request, claim);
+      recorder_->finish_foreseeing();
+      results.foresee_client(claim);
+    }
+    if ((foreseen && results.confirm(claim)) || results.claim(request, stamp_, sink_, claim)) {
+      const Bytes result = encode(++runs_);
+      results.keep(claim, stamp_, result);
+      sink_.answer(stamp_, result);
+    }
     return sink_.get();
   }
 

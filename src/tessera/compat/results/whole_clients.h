@@ -21,11 +21,10 @@ class WholeClients {
 
   // Takes any client under which a result is filed.
   void note(Uid client) {
-    if (!is_one(client)) [[likely]]
-      return;
-    if (!clients_) clients_ = std::make_unique<absl::flat_hash_set<Uid>>();
-    clients_->insert(client);
+    if (is_one(client)) [[unlikely]]
+      add(client);
   }
+  [[nodiscard]] bool empty() const { return !clients_; }
 
   // The request, or else its copy in `older`, with the format by which it is filed. That is no
   // std::optional, since g++ would clear all of one for every request.
@@ -39,6 +38,11 @@ class WholeClients {
   }
 
  private:
+  [[gnu::noinline]] void add(Uid client) {
+    if (!clients_) clients_ = std::make_unique<absl::flat_hash_set<Uid>>();
+    clients_->insert(client);
+  }
+
   std::unique_ptr<absl::flat_hash_set<Uid>> clients_;  // Hardly any event has one.
 };
 

@@ -1,10 +1,7 @@
 #include "tessera/tickets/inventory/hold_cipher.h"
 
-#include <openssl/evp.h>
+#include <algorithm>
 
-#include <bit>
-
-#include "tessera/base/check.h"
 #include "tessera/base/heritage.h"
 
 namespace tessera::inventory {
@@ -12,58 +9,63 @@ namespace {
 
 constexpr uint64_t kRounds = 4;
 constexpr int kHalfBits = 32;
+constexpr size_t kDecipheredTogether = 32;
+
+// The Feistel network, for up to kMost words side by side. Deciphering takes the rounds backwards,
+// and begins with the other half.
+template <size_t kMost, bool kBackwards>
+void permute(const Aes& aes, std::span<HoldCipher::Word> words) {
+  std::array<std::array<uint32_t, kMost>, 2> halves;
+  std::array<Aes::Block, kMost> blocks;
+  for (size_t i = 0; i < words.size(); ++i) {
+    halves[0][i] = static_cast<uint32_t>(words[i].value);
+    halves[1][i] = static_cast<uint32_t>(words[i].value >> kHalfBits);
+  }
+  for (uint64_t step = 0; step < kRounds; ++step) {
+    const uint64_t round = kBackwards ? kRounds - 1 - step : step;
+    const auto& read = halves[round % 2];
+    auto& changed = halves[1 - round % 2];
+    for (size_t i = 0; i < words.size(); ++i)
+      blocks[i] = {words[i].event, round << kHalfBits | read[i]};
+    aes.encipher({blocks.data(), words.size()});
+    for (size_t i = 0; i < words.size(); ++i) changed[i] ^= static_cast<uint32_t>(blocks[i][0]);
+  }
+  for (size_t i = 0; i < words.size(); ++i)
+    words[i].value = uint64_t{halves[1][i]} << kHalfBits | halves[0][i];
+}
 
 }  // namespace
 
-HoldCipher::HoldCipher(ByteView secret) : aes_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  const Digest key = heritage_of(secret).holds;
-  TESSERA_CHECK(aes_ && EVP_EncryptInit_ex(aes_.get(), EVP_aes_128_ecb(), nullptr,
-                                           reinterpret_cast<const uint8_t*>(&key), nullptr));
-}
-
-void HoldCipher::mix(uint64_t round, std::span<Word> words) const {
-  std::array<std::array<uint64_t, 2>, kLanes> blocks;
-  for (size_t i = 0; i < words.size(); ++i) {
-    blocks[i] = {words[i].event, round << kHalfBits | static_cast<uint32_t>(words[i].value)};
-  }
-  auto* bytes = reinterpret_cast<uint8_t*>(blocks.data());
-  TESSERA_CHECK(EVP_Cipher(aes_.get(), bytes, bytes, words.size() * sizeof blocks[0]) > 0);
-  for (size_t i = 0; i < words.size(); ++i) words[i].value ^= blocks[i][0] << kHalfBits;
-}
-
-void HoldCipher::encipher(std::span<Word> words) const {
-  for (uint64_t round = 0; round < kRounds; ++round) {
-    mix(round, words);
-    for (Word& word : words) word.value = std::rotl(word.value, kHalfBits);
-  }
-}
+HoldCipher::HoldCipher(ByteView secret) : aes_(heritage_of(secret).holds) {}
 
 api::HoldId HoldCipher::id_of(api::EventId event, uint64_t number) const {
   Word word{event, number};
-  encipher({&word, 1});
+  permute<1, false>(aes_, {&word, 1});
   return {word.value};
 }
 
 api::HoldId HoldCipher::id_of(api::EventId event, uint64_t number, Upcoming& upcoming) const {
-  if (upcoming.first == 0 || number - upcoming.first >= kLanes) {
-    std::array<Word, kLanes> words;
-    for (size_t i = 0; i < kLanes; ++i) words[i] = {event, number + i};
-    encipher(words);
-    for (size_t i = 0; i < kLanes; ++i) upcoming.ids[i] = {words[i].value};
-    upcoming.first = number;
-  }
+  if (upcoming.first == 0 || number - upcoming.first >= kLanes) [[unlikely]]
+    refill(event, number, upcoming);
   return upcoming.ids[number - upcoming.first];
+}
+
+[[gnu::flatten, gnu::noinline, gnu::hot]] void HoldCipher::refill(api::EventId event,
+                                                                  uint64_t first,
+                                                                  Upcoming& upcoming) const {
+  std::array<Word, kLanes> words;
+  for (size_t i = 0; i < kLanes; ++i) words[i] = {event, first + i};
+  permute<kLanes, false>(aes_, words);
+  for (size_t i = 0; i < kLanes; ++i) upcoming.ids[i] = {words[i].value};
+  upcoming.first = first;
 }
 
 void HoldCipher::decipher(std::span<Word> words) const {
   while (!words.empty()) {
-    const std::span<Word> lanes = words.first(std::min(words.size(), kLanes));
-    std::array<uint64_t, kLanes> ids{};
+    const std::span<Word> lanes = words.first(std::min(words.size(), kDecipheredTogether));
+    std::array<uint64_t, kDecipheredTogether> ids;
     for (size_t i = 0; i < lanes.size(); ++i) ids[i] = lanes[i].value;
-    for (uint64_t round = kRounds; round-- > 0;) {
-      for (Word& word : lanes) word.value = std::rotr(word.value, kHalfBits);
-      mix(round, lanes);
-    }
+    permute<kDecipheredTogether, true>(aes_, lanes);
     for (size_t i = 0; i < lanes.size(); ++i) {
       recent_[ids[i] % recent_.size()] = {lanes[i].event, {ids[i]}, lanes[i].value};
     }

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <openssl/types.h>
-
 #include <array>
-#include <memory>
 
+#include "tessera/base/aes.h"
 #include "tessera/base/bytes.h"
 #include "tessera/tickets/api/types.h"
 
@@ -45,11 +43,9 @@ class HoldCipher {
     uint64_t number = 0;
   };
 
-  // Both take up to kLanes.
-  void mix(uint64_t round, std::span<Word> words) const;
-  void encipher(std::span<Word> words) const;
+  void refill(api::EventId event, uint64_t first, Upcoming& upcoming) const;
 
-  std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> aes_;
+  Aes aes_;
   // Each ID is deciphered twice in quick succession: to look ahead, and to apply.
   mutable std::array<Deciphered, 128> recent_;
 };

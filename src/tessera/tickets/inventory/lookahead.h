@@ -1,14 +1,15 @@
 #pragma once
 
+#include <boost/mp11/algorithm.hpp>
+
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/inventory/event.h"
 #include "tessera/tickets/inventory/hold_cipher.h"
 
 namespace tessera::inventory {
 
-template <class T>
-concept Foreseeable = api::OneOf<T, api::HoldBest, api::HoldSeats, api::HoldStanding, api::Release,
-                                 api::Purchase, api::HoldPackage>;
+using ForeseeableCommands = boost::mp11::mp_list<api::HoldBest, api::HoldSeats, api::HoldStanding,
+                                                 api::Release, api::Purchase, api::HoldPackage>;
 
 // Loads into the cache what the next few requests will touch. It changes no state and no answer.
 //

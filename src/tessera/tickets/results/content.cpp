@@ -32,9 +32,7 @@ ContentKey::ContentKey(ByteView secret) : key_(heritage_of(secret).contents) {
 }
 
 Checksum ContentKey::content_of(const Request& request) {
-  const Checksum content = hash(request);
-  if (!wire::is_on_strand(request)) return content;
-  return {content.value << 32 ^ wire::draw_of(request.id)};
+  return with_draw(hash(request), request);
 }
 
 Checksum ContentKey::content_of(const Request& request, const Identity& identity) {

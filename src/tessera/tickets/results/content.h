@@ -22,7 +22,7 @@ class ContentKey {
  public:
   explicit ContentKey(ByteView secret);
 
-  // What a new outcome of this request is stored with.
+  // What a new outcome of this request is stored with, unless ShortContents takes it.
   [[nodiscard]] Checksum content_of(const Request& request);
   // The same for one with an identity, whose kind and digests share the bits. A strand has room
   // only for the second digest.
@@ -40,6 +40,11 @@ class ContentKey {
   Bytes input_;  // Kept for its memory.
 };
 
+// Makes a content of a request's keyed hash.
+inline Checksum with_draw(Checksum hash, const Request& request) {
+  return wire::is_on_strand(request) ? Checksum{hash.value << 32 ^ wire::draw_of(request.id)}
+                                     : hash;
+}
 // For two contents on a strand.
 inline bool have_one_draw(Checksum a, Checksum b) { return (a.value ^ b.value) << 32 == 0; }
 // For two contents with identities, off a strand.

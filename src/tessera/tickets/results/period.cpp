@@ -11,7 +11,6 @@ namespace {
 // busy one's room is not handed to each of them in turn.
 constexpr size_t kMaxSpareRecords = 256;
 
-constexpr size_t kMaxUnfiled = 128;
 // Spare series and places for keys left the cache long ago.
 constexpr size_t kSeriesAhead = 4;
 constexpr size_t kKeysAppendedAhead = 16;
@@ -39,10 +38,11 @@ const Period::Record* Period::keep(const Outcome& outcome, state::Arena& arena) 
   return new (place) Record{outcome.stamp, outcome.content, outcome.result.size()};
 }
 
-Period::Hint Period::start_series(const Caller& caller, const Seen& seen) {
-  if (series_count_ == series_.size()) series_.emplace_back();
-  prefetch(&series_[std::min(series_count_ + kSeriesAhead, series_.size() - 1)], sizeof(Series));
-  Series& series = series_[series_count_];
+[[gnu::noinline]] Period::Hint Period::start_series(const Caller& caller, const Seen& seen) {
+  if (series_count_ + kSeriesAhead >= series_.size() * kSeriesPerBlock)
+    series_.push_back(std::make_unique<std::array<Series, kSeriesPerBlock>>());
+  prefetch(&series_at(series_count_ + kSeriesAhead), sizeof(Series));
+  Series& series = series_at(series_count_);
   series.caller = caller;
   series.highest_before = seen.highest();
   series.had_gaps = seen.has_gaps();
@@ -54,22 +54,23 @@ Period::Hint Period::start_series(const Caller& caller, const Seen& seen) {
 void Period::add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
                  const Outcome& outcome) {
   if (!has(hint)) hint = start_series(caller, seen);
-  unfiled_.push_back({{counter, keep(outcome)}, &series_[hint.series], counter > seen.highest()});
-  if (unfiled_.size() == kMaxUnfiled) settle();
+  unfiled_[unfiled_count_] = {
+      {counter, keep(outcome)}, &series_at(hint.series), counter > seen.highest()};
+  if (++unfiled_count_ == unfiled_.size()) settle();
 }
 
 void Period::settle() {
-  if (unfiled_.empty()) return;
-  for (const Unfiled& next : unfiled_) __builtin_prefetch(&next.series->records);
-  for (const Unfiled& next : unfiled_) __builtin_prefetch(next.series->records.end(), 1);
-  for (const auto& [filed, series, is_highest] : unfiled_) {
+  if (unfiled_count_ == 0) return;
+  const std::span unfiled(unfiled_.data(), std::exchange(unfiled_count_, 0));
+  for (const Unfiled& next : unfiled) __builtin_prefetch(&next.series->records);
+  for (const Unfiled& next : unfiled) __builtin_prefetch(next.series->records.end(), 1);
+  for (const auto& [filed, series, is_highest] : unfiled) {
     if (is_highest) {
       series->records.push_back(filed);
     } else {
       series->records.insert(first_at_least(*series, filed.counter), filed);
     }
   }
-  unfiled_.clear();
 }
 
 void Period::chain(size_t place) {
@@ -83,7 +84,7 @@ uint64_t Period::add_key(const Caller& key, uint64_t hash, const Outcome& outcom
       open_bundles_.try_emplace({key.event, unused == kAsRows}, bundles_.size());
   if (begins) bundles_.push_back({key.event, unused});
   uint8_t* const place = arena_.allocate(sizeof(Keyed) + outcome.result.size());
-  std::ranges::copy(outcome.result, place + sizeof(Keyed));
+  std::copy_n(outcome.result.data(), outcome.result.size(), place + sizeof(Keyed));
   const auto* const keyed =
       new (place) Keyed{key.client, hash, {outcome.stamp, outcome.content, outcome.result.size()}};
   Bundle& bundle = bundles_[open->second];
@@ -114,13 +115,13 @@ void Period::forget(uint64_t event) {
 
 bool Period::is_void(size_t series) const {
   if (forgotten_.empty()) return false;
-  const auto found = forgotten_.find(series_[series].caller.event);
+  const auto found = forgotten_.find(series_at(series).caller.event);
   return found != forgotten_.end() && series < found->second;
 }
 
 void Period::list(uint64_t event, std::deque<Named>& records) const {
   for (size_t number = 0; number < series_count_; ++number) {
-    const Series& series = series_[number];
+    const Series& series = series_at(number);
     if (series.caller.event != event || is_void(number)) continue;
     for (const auto [counter, record] : series.records) {
       records.push_back({{series.caller.client, counter}, record});
@@ -148,7 +149,7 @@ void Period::clear() {
 const Period::Record* Period::find(Hint hint, uint64_t counter) {
   if (!has(hint)) return nullptr;
   settle();
-  const Series& series = series_[hint.series];
+  const Series& series = series_at(hint.series);
   const auto* const found = first_at_least(series, counter);
   return found != series.records.end() && found->counter == counter ? found->record : nullptr;
 }

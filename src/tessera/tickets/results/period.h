@@ -116,7 +116,7 @@ class Period {
   [[nodiscard]] const Record* find_key(const Caller& key, uint64_t hash) const;
 
   [[nodiscard]] size_t series_count() const { return series_count_; }
-  [[nodiscard]] const Series& series(size_t number) const { return series_[number]; }
+  [[nodiscard]] const Series& series(size_t number) const { return series_at(number); }
   [[nodiscard]] std::span<const Listed> keys() const { return keys_; }
   [[nodiscard]] std::span<const Bundle> bundles() const { return bundles_; }
   // Each such event, with the number of series that there were.
@@ -132,6 +132,11 @@ class Period {
     bool is_highest;
   };
 
+  static constexpr size_t kSeriesPerBlock = 64;
+
+  [[nodiscard]] Series& series_at(size_t number) const {
+    return (*series_[number / kSeriesPerBlock])[number % kSeriesPerBlock];
+  }
   const Record* keep(const Outcome& outcome) { return keep(outcome, arena_); }
   Hint start_series(const Caller& caller, const Seen& seen);
   void chain(size_t place);
@@ -139,11 +144,13 @@ class Period {
   [[nodiscard]] uint32_t place_of(const Caller& key, uint64_t hash) const;
 
   state::Arena arena_;
-  std::deque<Series> series_;  // Those past series_count_ are spares.
+  // Those past series_count_ are spares. None moves, and a std::deque would divide to find one.
+  std::vector<std::unique_ptr<std::array<Series, kSeriesPerBlock>>> series_;
   size_t series_count_ = 0;
   uint32_t generation_;
   // Filing a record takes two cache misses. Filing many at once overlaps them.
-  std::vector<Unfiled> unfiled_;
+  std::array<Unfiled, 128> unfiled_;
+  size_t unfiled_count_ = 0;
   std::vector<Listed> keys_;
   // The newest key of each chain, counting from 1. Their number is a power of two.
   std::vector<uint32_t> chains_ = {0};

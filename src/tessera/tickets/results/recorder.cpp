@@ -1,11 +1,18 @@
 #include "tessera/tickets/results/recorder.h"
 
 namespace tessera::results {
+namespace {
+
+// From this format an outcome enters the digest with one short hash, and before it with two.
+constexpr uint8_t kOneHashFormat = 6;
+
+}  // namespace
 
 Recorder::Recorder(state::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits)
     : store_(store),
       id_reused_(std::move(id_reused)),
       content_key_(secret),
+      short_contents_(secret),
       limits_(limits),
       digest_(load_digest(*store.durable_view())) {
   for (auto& period : periods_) period = std::make_shared<Period>(store.pool());
@@ -36,11 +43,35 @@ std::optional<SavedOutcome> Recorder::find_unsaved(const Caller& key, uint64_t h
   return record != nullptr ? own(record->outcome()) : std::nullopt;
 }
 
+void Recorder::begin_content(const Request& request, Checksum& content) {
+  if (request.format >= kShortContentFormat && ShortContents::takes(request))
+    return short_contents_.add(request, content);
+  content = content_key_.content_of(request);
+}
+
+std::optional<Checksum> Recorder::other_content_of(const Request& request) {
+  if (!ShortContents::takes(request)) return std::nullopt;
+  if (request.format >= kShortContentFormat) return content_key_.content_of(request);
+  // A group that has switched may have handed its refusals to this one.
+  Checksum content;
+  short_contents_.add(request, content);
+  short_contents_.finish();
+  return content;
+}
+
 void Recorder::add_to_digest(const Caller& caller, uint64_t counter, const Outcome& outcome) {
-  const std::array<uint64_t, 8> words{caller.event,           caller.client.high,
-                                      caller.client.low,      counter,
-                                      outcome.stamp.position, outcome.stamp.time,
-                                      outcome.content.value,  checksum_of(outcome.result).value};
+  std::array<uint64_t, 8> words{
+      caller.event,           caller.client.high, caller.client.low,    counter,
+      outcome.stamp.position, outcome.stamp.time, outcome.content.value};
+  if (format_ >= kOneHashFormat) [[likely]] {
+    // The factor is odd, so a difference in any one word changes the seed.
+    constexpr uint64_t kFactor = 0x9e3779b97f4a7c15;
+    uint64_t seed = 0;
+    for (const uint64_t word : std::span(words).first<7>()) seed = seed * kFactor + word;
+    digest_.value = digest_.value * kFactor + checksum_of(outcome.result, seed).value;
+    return;
+  }
+  words.back() = checksum_of(outcome.result).value;
   digest_ =
       checksum_of({reinterpret_cast<const uint8_t*>(words.data()), sizeof words}, digest_.value);
 }

@@ -7,6 +7,7 @@
 #include "tessera/tickets/results/page_finder.h"
 #include "tessera/tickets/results/roll.h"
 #include "tessera/tickets/results/saved.h"
+#include "tessera/tickets/results/short_contents.h"
 
 namespace tessera::results {
 
@@ -18,11 +19,14 @@ class Recorder {
   // Results::load must follow.
   Recorder(state::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits = {});
 
-  // That of the entry being applied. It decides whether new keys are stored as rows or in bundles.
+  // That of the entry being applied. It decides how new keys are stored, and how the digest grows.
   void set_format(uint8_t format) { format_ = format; }
   void begin_entry(UnixMs time);
-  // Comes after a batch's calls of Results::prefetch_caller, before anything is applied.
-  void prefetch_keys() { key_lookahead_.run(); }
+  // Comes after a batch's calls of Results::foresee, before anything is applied.
+  void finish_foreseeing() {
+    key_lookahead_.run();
+    short_contents_.finish();
+  }
   // Returns the `finish` for a Store::freeze that follows at once.
   [[nodiscard]] std::function<void(state::Batch&)> freeze();
 
@@ -39,6 +43,10 @@ class Recorder {
   std::shared_ptr<const state::View> saved_view(uint64_t event);
   // In either period.
   [[nodiscard]] std::optional<SavedOutcome> find_unsaved(const Caller& key, uint64_t hash) const;
+  // Sets what a new outcome of the request is stored with, by the next short_contents_.finish().
+  void begin_content(const Request& request, Checksum& content);
+  // What it would have been stored with on the other side of the switch to kShortContentFormat.
+  [[nodiscard]] std::optional<Checksum> other_content_of(const Request& request);
   void add_to_digest(const Caller& caller, uint64_t counter, const Outcome& outcome);
   // Voids all that it has of the event.
   void forget(uint64_t event);
@@ -46,11 +54,13 @@ class Recorder {
   state::Store& store_;
   Bytes id_reused_;
   ContentKey content_key_;
+  ShortContents short_contents_;
   std::shared_ptr<PageFinder> page_finder_ = std::make_shared<PageFinder>(content_key_);
   KeyIndex::Lookahead key_lookahead_;
   ClientLimits limits_;
   uint8_t format_ = 0;
   size_t resident_clients_ = 0;
+  uint64_t client_moves_ = 0;  // Rises whenever a Client's address may have changed.
   CallerFilter::Budget filter_budget_{limits_.caller_filter_bytes};
   Shelves shelves_{limits_.shelf_bytes};
   std::vector<uint64_t> forgotten_;  // Since the last freeze.

@@ -15,11 +15,13 @@ struct Results::Repeat {
   Checksum content;
   const Request& request;
   ByteView id_reused;
+  std::optional<Checksum> other_content;  // As in Recorder::other_content_of.
   // For one with an identity: the contents that it may have had in earlier formats.
   std::optional<std::array<Checksum, 3>> by_bytes;
 
   [[nodiscard]] bool has_content(Checksum first) const {
-    if (first == content || first == quirk::unkeyed_content_of(request)) return true;
+    if (first == content || first == other_content || first == quirk::unkeyed_content_of(request))
+      return true;
     return by_bytes && (std::ranges::count(*by_bytes, first) > 0 ||
                         (!wire::is_on_strand(request) && have_one_identity(first, content)));
   }
@@ -46,6 +48,7 @@ bool send(const Outcome& outcome, AnswerSink& sink) {
 void Results::set_callers(Callers callers) {
   if (callers_.bundles || callers.bundles) recorder_->page_finder_->set(event_, callers.bundles);
   callers_ = std::move(callers);
+  ++recorder_->client_moves_;
 }
 
 void Results::reload() {
@@ -77,40 +80,62 @@ std::vector<Results> Results::load(Recorder& recorder, std::span<const uint64_t>
   return all;
 }
 
-void Results::prefetch_caller(const Request& request) const {
-  const Caller caller = caller_of(request);
-  if (request.id.counter != 0) return prefetch_key(callers_.clients, caller.client);
-  const uint64_t hash = recorder_->content_key_.hash_of(caller.client);
-  if (callers_.bundles) recorder_->key_lookahead_.add(callers_.bundles->index(), hash);
-  recorder_->periods_[recorder_->open_]->prefetch_chain(hash);
+void Results::foresee(const Request& request, Claim& claim) {
+  claim.caller = caller_of(request).client;
+  claim.counter = request.id.counter;
+  claim.client = nullptr;
+  recorder_->begin_content(request, claim.content);
+  if (claim.counter != 0) return prefetch_key(callers_.clients, claim.caller);
+  claim.key_hash = recorder_->content_key_.hash_of(claim.caller);
+  if (callers_.bundles) recorder_->key_lookahead_.add(callers_.bundles->index(), claim.key_hash);
+  recorder_->periods_[recorder_->open_]->prefetch_chain(claim.key_hash);
   if (callers_.has_key_rows) [[unlikely]]
-    callers_.filter.prefetch(fingerprint_of(caller.client, /*free_form=*/true));
+    callers_.filter.prefetch(fingerprint_of(claim.caller, /*free_form=*/true));
 }
 
-void Results::prefetch_client(const Request& request) const {
-  if (request.id.counter == 0) return;
-  const Uid client = caller_of(request).client;
-  if (const auto found = callers_.clients.find(client); found != callers_.clients.end()) {
-    prefetch(&found->second.seen);
-    prefetch(&found->second.last_used_s);
-  } else {
-    callers_.filter.prefetch(fingerprint_of(client, /*free_form=*/false));
+void Results::foresee_client(Claim& claim) {
+  if (claim.counter == 0) return;
+  const auto found = callers_.clients.find(claim.caller);
+  if (found == callers_.clients.end())
+    return callers_.filter.prefetch(fingerprint_of(claim.caller, /*free_form=*/false));
+  claim.client = &found->second;
+  claim.client_moves = recorder_->client_moves_;
+  prefetch(&claim.client->gaps_unread);
+}
+
+bool Results::confirm(Claim& claim) {
+  if (!callers_.whole.empty()) [[unlikely]]
+    return false;
+  if (claim.counter == 0) {
+    return !callers_.has_key_rows &&
+           (!callers_.bundles || callers_.bundles->index().find(claim.key_hash).empty());
   }
+  if (claim.client == nullptr || claim.client_moves != recorder_->client_moves_ ||
+      claim.client->gaps_unread) [[unlikely]] {
+    claim.client = &client_of({event_, claim.caller});
+  }
+  claim.client->last_used_s = recorder_->age_s_;
+  return claim.client->seen.check(claim.counter) == Seen::Verdict::kNew;
 }
 
-void Results::apply(const Request& logged, Stamp stamp, AnswerSink& sink,
-                    absl::FunctionRef<ByteView()> execute, const Identity* identity) {
+bool Results::claim(const Request& logged, Stamp stamp, AnswerSink& sink, Claim& claim,
+                    const Identity* identity) {
   std::unique_ptr<Request> older;
   const Request& request = callers_.whole.as_filed(logged, older);
   Caller caller = caller_of(request);
   uint64_t counter = request.id.counter;
-  Repeat repeat{stamp, recorder_->content_key_.content_of(request), request, recorder_->id_reused_};
+  Repeat repeat{stamp, {}, request, recorder_->id_reused_};
   if (identity != nullptr) [[unlikely]] {
     Request before = request;
     if (!identity->as_sent_before.empty()) before.command = identity->as_sent_before;
-    repeat.by_bytes = {repeat.content, recorder_->content_key_.content_of(before),
+    repeat.by_bytes = {recorder_->content_key_.content_of(request),
+                       recorder_->content_key_.content_of(before),
                        quirk::unkeyed_content_of(before)};
     repeat.content = recorder_->content_key_.content_of(request, *identity);
+  } else {
+    recorder_->begin_content(request, repeat.content);
+    recorder_->short_contents_.finish();
+    repeat.other_content = recorder_->other_content_of(request);
   }
   Client* client = counter != 0 ? &client_of(caller) : nullptr;
   if (client != nullptr && client->seen.check(counter) != Seen::Verdict::kNew &&
@@ -120,17 +145,20 @@ void Results::apply(const Request& logged, Stamp stamp, AnswerSink& sink,
     // first try was lost thus gets id_reused, and its router sends it again as new.
     const Caller off_strand{caller.event, wire::key_off_strand(request.id)};
     if (!request.new_id) {
-      if (answer_key(off_strand, repeat, sink)) return;
+      if (answer_key(off_strand, repeat, sink)) return false;
     } else if (const auto first = find(caller, *client, counter)) {
       if (wire::draw_of(request.id) == 0 && request.format >= kDrawlessFormat) {
         // Format 3 filed such an ID in this very place, but with no draw in its content.
         Request whole = request;
         whole.format = wire::kStrandFormat - 1;
-        if (first->content == recorder_->content_key_.content_of(whole))
-          return sink.answer(first->answer.stamp, first->answer.result);
+        if (first->content == recorder_->content_key_.content_of(whole)) {
+          sink.answer(first->answer.stamp, first->answer.result);
+          return false;
+        }
       }
       if (have_one_draw(first->content, repeat.content)) {
-        return void(send(repeat.outcome_after(*first), sink));
+        send(repeat.outcome_after(*first), sink);
+        return false;
       }
       caller = off_strand;
       client = nullptr;
@@ -140,36 +168,40 @@ void Results::apply(const Request& logged, Stamp stamp, AnswerSink& sink,
   if (!TESSERA_PLANTED("no_duplicate_check") &&
       (client != nullptr ? answer_counter(caller, *client, counter, repeat, sink)
                          : answer_key(caller, repeat, sink))) {
-    return;
+    return false;
   }
-
-  const ByteView result = execute();
-  if (result.empty()) [[unlikely]]
-    return;
-  const Outcome outcome{stamp, repeat.content, result};
-  keep(caller, client, counter, outcome);
-  send(outcome, sink);
+  const uint64_t key_hash = counter == 0 ? recorder_->content_key_.hash_of(caller.client) : 0;
+  claim = {caller.client, counter, repeat.content, key_hash, client};
+  return true;
 }
 
-void Results::keep(const Caller& caller, Client* client, uint64_t counter, const Outcome& outcome) {
-  Period& period = *recorder_->periods_[recorder_->open_];
-  if (client != nullptr) {
-    period.add(caller, client->hints[recorder_->open_], client->seen, counter, outcome);
-    client->seen.add(counter);
+void Results::keep(const Claim& claim, Stamp stamp, ByteView result) {
+  const Caller caller{event_, claim.caller};
+  const Outcome outcome{stamp, claim.content, result};
+  if (Client* const client = claim.client) {
+    recorder_->periods_[recorder_->open_]->add(caller, client->hints[recorder_->open_],
+                                               client->seen, claim.counter, outcome);
+    client->seen.add(claim.counter);
     callers_.whole.note(caller.client);
   } else {
-    keep_key(caller, outcome);
+    keep_key(caller, claim.key_hash, outcome);
   }
-  recorder_->add_to_digest(caller, counter, outcome);
+  recorder_->add_to_digest(caller, claim.counter, outcome);
   saved_by_ = recorder_->freezes_ + 2;
-  if (!trail_) return;
-  trail_->add({caller.client, counter}, outcome);
+  if (!trail_) [[likely]]
+    return;
+  trail_->add({caller.client, claim.counter}, outcome);
   if (trail_->size() > recorder_->limits_.max_trail) stop_trail();
 }
 
-void Results::keep_key(const Caller& key, const Outcome& outcome) {
+void Results::keep_adopted(const Caller& caller, Client* client, uint64_t counter,
+                           const Outcome& outcome) {
+  const uint64_t key_hash = client == nullptr ? recorder_->content_key_.hash_of(caller.client) : 0;
+  keep({caller.client, counter, outcome.content, key_hash, client}, outcome.stamp, outcome.result);
+}
+
+void Results::keep_key(const Caller& key, uint64_t hash, const Outcome& outcome) {
   Period& period = *recorder_->periods_[recorder_->open_];
-  const uint64_t hash = recorder_->content_key_.hash_of(key.client);
   if (recorder_->format_ > key_rows::kLastFormat) [[likely]]
     return bundles().add(key, hash, outcome, period);
   callers_.has_key_rows = true;
@@ -224,7 +256,7 @@ void Results::adopt(const Streak& streak) {
   uint64_t counter = streak.first.counter;
   Client* const client = counter != 0 ? &client_of(caller) : nullptr;
   for (PageReader page(streak.page); const auto outcome = page.next(); ++counter) {
-    keep(caller, client, counter, *outcome);
+    keep_adopted(caller, client, counter, *outcome);
   }
 }
 
@@ -236,7 +268,7 @@ void Results::adopt_unknown(const Streak& streak) {
     const bool known = client == nullptr ? find_key(caller).has_value()
                                          : client->seen.check(counter) != Seen::Verdict::kNew &&
                                                find(caller, *client, counter);
-    if (!known) keep(caller, client, counter, *outcome);
+    if (!known) keep_adopted(caller, client, counter, *outcome);
   }
 }
 
@@ -254,6 +286,7 @@ Client& Results::client_of(const Caller& caller) {
     Client added{saved ? load_seen(*recorder_->saved_view(caller.event), caller) : Seen()};
     found = callers_.clients.emplace(caller.client, std::move(added)).first;
     ++recorder_->resident_clients_;
+    ++recorder_->client_moves_;
   }
   Client* const client = &found->second;
   if (std::exchange(client->gaps_unread, false)) {
@@ -328,15 +361,15 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
   TESSERA_MARK("old_result_deferred");
   sink.defer([view = recorder_->saved_view(caller.event), caller, counter, stamp = repeat.stamp,
               content = repeat.content, command = copy_of(repeat.request.command),
-              head = repeat.request, by_bytes = repeat.by_bytes,
-              id_reused = recorder_->id_reused_] {
+              head = repeat.request, other_content = repeat.other_content,
+              by_bytes = repeat.by_bytes, id_reused = recorder_->id_reused_] {
     const auto saved = load_outcome(*view, caller, counter);
     if (!saved) throw state::Damaged("a stored result is missing");
     Request request = head;
     request.command = command;
     request.payload = {};
     const Outcome outcome =
-        Repeat{stamp, content, request, id_reused, by_bytes}.outcome_after(*saved);
+        Repeat{stamp, content, request, id_reused, other_content, by_bytes}.outcome_after(*saved);
     return Answer{outcome.stamp, copy_of(outcome.result)};
   });
   return true;
@@ -352,6 +385,7 @@ void Results::sweep() {
            !recorder.periods_[1]->has(client.hints[1]);
   });
   if (callers_.clients.empty()) callers_.clients.rehash(0);
+  ++recorder.client_moves_;
 }
 
 }  // namespace tessera::results

@@ -1,13 +1,21 @@
 // Exactly once: every write's outcome, kept under its request ID until its event is dropped.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "tessera/replication/ports/service.h"
 #include "tessera/tickets/results/recorder.h"
 #include "tessera/tickets/results/trail.h"
 
 namespace tessera::results {
+
+// Where the outcome of a write with a new ID is to be filed, and with what content.
+struct Claim {
+  Uid caller;
+  uint64_t counter = 0;  // 0 for a free-form key.
+  Checksum content;
+  uint64_t key_hash = 0;      // Only for a key.
+  Client* client = nullptr;   // Only for a counter.
+  uint64_t client_moves = 0;  // The recorder's count when a foreseen client was found.
+};
 
 // One event's stored results. It belongs to its recorder's thread.
 class Results {
@@ -24,13 +32,19 @@ class Results {
 
   [[nodiscard]] uint64_t event() const { return event_; }
 
-  // These two load into the cache what `apply` will need. The second comes a while after the first.
-  void prefetch_caller(const Request& request) const;
-  void prefetch_client(const Request& request) const;
-  // For a new ID, calls `execute` and keeps its result. Otherwise answers as the first time.
-  // If `execute` returns no bytes, it has answered by itself, and the ID stays new.
-  void apply(const Request& logged, Stamp stamp, AnswerSink& sink,
-             absl::FunctionRef<ByteView()> execute, const Identity* identity = nullptr);
+  // For a new ID, it fills in the claim and returns true. Otherwise it answers as the first time.
+  [[nodiscard]] bool claim(const Request& logged, Stamp stamp, AnswerSink& sink, Claim& claim,
+                           const Identity* identity = nullptr);
+  // Follows a claim, before any other call. Without it the ID stays new.
+  void keep(const Claim& claim, Stamp stamp, ByteView result);
+
+  // A quicker way to the claim of a request without an identity, in three steps. The first two are
+  // taken for a whole batch in turn, with Recorder::finish_foreseeing between them, and load into
+  // the cache what the third needs. That one is true only for a new ID. If not, `claim` must tell.
+  void foresee(const Request& request, Claim& claim);
+  void foresee_client(Claim& claim);
+  [[nodiscard]] bool confirm(Claim& claim);
+
   // Whether a free-form key has an outcome. It may wait for the disk.
   [[nodiscard]] bool has_key(Uid key) { return find_key({event_, key}).has_value(); }
   // Lets go of them all, when the store has just dropped the event.
@@ -61,10 +75,9 @@ class Results {
 
   void set_callers(Callers callers);
 
-  // These two are on every write's path, and their second caller would keep them out of line.
-  [[gnu::always_inline]] inline void keep(const Caller& caller, Client* client, uint64_t counter,
-                                          const Outcome& outcome);
-  [[gnu::always_inline]] inline Client& client_of(const Caller& caller);
+  // One that was filed under the same name in another group.
+  void keep_adopted(const Caller& caller, Client* client, uint64_t counter, const Outcome& outcome);
+  Client& client_of(const Caller& caller);
   // Enters the caller in the caller filter. False means that it is certainly new.
   bool may_be_known(const Caller& caller, bool free_form);
   // The outcome that has this counter, if any. It may read the store.
@@ -75,7 +88,7 @@ class Results {
   std::optional<SavedOutcome> find_key(const Caller& key);
   std::optional<SavedOutcome> find_in_bundles(const Caller& key, uint64_t hash);
   std::optional<SavedOutcome> find_in_rows(const Caller& key, uint64_t hash);
-  void keep_key(const Caller& key, const Outcome& outcome);
+  void keep_key(const Caller& key, uint64_t hash, const Outcome& outcome);
   // Makes them if the event has none.
   Bundles& bundles();
   // Each returns false if the ID is new, and otherwise answers.

@@ -94,14 +94,16 @@ void TicketService::apply(const Request& logged, Stamp stamp, AnswerSink& sink) 
   stamp.position += parts.group.position_lead();
   parts.group.note_write(request);
 
-  tenants::Tenant& tenant = parts.group.tenants().of(request.scope);
+  tenants::Foreseen* const foreseen = parts.group.tenants().take_foreseen(logged);
+  tenants::Tenant& tenant =
+      foreseen != nullptr ? *foreseen->tenant : parts.group.tenants().of(request.scope);
   const Erasures::Watch watch(request, tenant);
   const std::optional<Bytes> unstored = parts.custody.intercept(tenant, request, stamp);
   const auto decide = [&](tenants::Turn& turn) {
     return parts.custody.decide(turn, request, stamp);
   };
   if (!unstored) {
-    tenant.apply(logged, stamp, sink, decide);
+    tenant.apply(logged, stamp, sink, decide, foreseen);
   } else if (tenants::Chore awaited = parts.custody.take_awaited()) {
     sink.defer([awaited = std::move(awaited), answer = Answer{stamp, *unstored}] {
       awaited();

@@ -106,6 +106,9 @@ class Group {
     uint64_t index_lead = 0;
   };
 
+  api::Result decode_and_decide(Turn& turn, const Request& request, UnixMs now);
+  template <class T>
+  api::Result decide_on(Turn& turn, T& command, const Request& request, UnixMs now);
   // The checks that need no event.
   template <class T>
   [[nodiscard]] api::Status admit(const Request& request) const;

@@ -7,6 +7,7 @@
 #include "tessera/tickets/api/result.h"
 #include "tessera/tickets/inventory/lookahead.h"
 #include "tessera/tickets/results/recorder.h"
+#include "tessera/tickets/tenants/foresight.h"
 #include "tessera/tickets/tenants/residence.h"
 
 namespace tessera::tenants {
@@ -41,6 +42,8 @@ struct Lane {
   size_t events = 0;                         // Those that have seats here.
   absl::btree_set<api::EventId> in_transit;  // The tenants that are leaving or arriving.
   std::vector<std::pair<api::EventId, const Residence&>> records;  // Each is kept for good.
+
+  Foresight foresight;
 };
 
 }  // namespace tessera::tenants

@@ -162,12 +162,26 @@ Status Group::create(Turn& turn, const Request& request, ByteView packed_manifes
   return Status::kOk;
 }
 
+template <class T>
+Result Group::decide_on(Turn& turn, T& command, const Request& request, UnixMs now) {
+  const Status status = admit<T>(request);
+  return status == Status::kOk ? run(turn, command, request, now) : status;
+}
+
+[[gnu::noinline]] Result Group::decode_and_decide(Turn& turn, const Request& request, UnixMs now) {
+  const auto use = [&]<OwnWrite T>(T& parsed) { return decide_on(turn, parsed, request, now); };
+  return with_command(request, use, []() -> Result { return Status::kInvalid; });
+}
+
 Result Group::decide(Turn& turn, const Request& request, UnixMs now) {
-  const auto decide_on = [&]<OwnWrite T>(T& parsed) -> Result {
-    const Status status = admit<T>(request);
-    return status == Status::kOk ? run(turn, parsed, request, now) : status;
+  const auto from = [&]<class Pointer>(Pointer foreseen) -> Result {
+    if constexpr (std::is_pointer_v<Pointer>) {
+      return decide_on(turn, *foreseen, request, now);
+    } else {
+      return decode_and_decide(turn, request, now);
+    }
   };
-  return with_command(request, decide_on, []() -> Result { return Status::kInvalid; });
+  return std::visit(from, turn.command());
 }
 
 Result Group::read_feed(const api::ReadFeed& command, Stamp stamp) const {

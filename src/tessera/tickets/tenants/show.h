@@ -112,6 +112,8 @@ class Turn {
     return show_.seats_.get();
   }
   [[nodiscard]] const inventory::HoldCipher& cipher() const { return show_.lane_->cipher; }
+  // The write's command, if that is decoded already.
+  [[nodiscard]] Foreseen::Command command() const { return command_; }
   [[nodiscard]] inventory::Layouts& layouts() const { return *show_.lane_->layouts; }
 
   // A live event of the same tenant, or null.
@@ -131,6 +133,7 @@ class Turn {
 
   Tenant& tenant_;
   Show& show_;
+  Foreseen::Command command_;
   absl::InlinedVector<Show*, 8> neighbours_;  // That it has asked for.
   bool touched_ = false;
   bool archives_ = false;

@@ -15,35 +15,53 @@ template <class T>
   return writer.view_of(inventory::tagged<api::Result>(result));
 }
 
+ByteView encoded(Writer& writer, const api::Result& result) {
+  // A sale's two commonest, without the jump through a table.
+  if (const auto* held = std::get_if<api::Held>(&result)) return view_of(writer, *held);
+  if (const auto* status = std::get_if<api::Status>(&result)) return view_of(writer, *status);
+  return std::visit([&](const auto& held) { return view_of(writer, held); }, result);
+}
+
+bool may_be_filed_otherwise(const Request& request) {
+  return may_have_identity(request) || request.scope == api::kCatalogue;
+}
+
 }  // namespace
 
+[[gnu::noinline]] bool Tenant::claim_id(Show& show, const Request& request, Stamp& stamp,
+                                        AnswerSink& sink, results::Claim& claim) {
+  // A release that cannot read a command files it by its ID and its bytes, so this one must too.
+  if (!may_be_filed_otherwise(request) || api::previous::lacks(request.command, request.format))
+    return show.results_.claim(request, stamp, sink, claim);
+  const auto identity = may_have_identity(request) ? identity_of(request) : std::nullopt;
+  const Filing filing(request, stamp, show.results_);
+  stamp = filing.stamp;
+  return show.results_.claim(filing.request, stamp, sink, claim, identity ? &*identity : nullptr);
+}
+
 void Tenant::apply(const Request& request, Stamp stamp, AnswerSink& sink,
-                   absl::FunctionRef<api::Result(Turn&)> decide) {
+                   absl::FunctionRef<api::Result(Turn&)> decide, Foreseen* foreseen) {
   Show& own = show_to_change(request.scope);
   // Its results went with it, so this goes for old IDs too, the archive's own included.
   if (own.archived_) [[unlikely]]
     return sink.answer(stamp, encode(api::Result{api::Status::kEventArchived}));
   Turn turn(*this, own);
-  Writer writer(own.lane_->answer);
-  const auto execute = [&]() -> ByteView {
+  Foreseen& write = foreseen != nullptr ? *foreseen : lane().foresight.blank();
+  turn.command_ = write.command;
+  Stamp filed = stamp;
+  if ((foreseen != nullptr && !may_be_filed_otherwise(request) &&
+       own.results_.confirm(write.claim)) ||
+      claim_id(own, request, filed, sink, write.claim)) [[likely]] {
     const api::Result result = decide(turn);
-    const ByteView bytes =
-        std::visit([&](const auto& held) { return view_of(writer, held); }, result);
+    Writer writer(lane().answer);
+    const ByteView bytes = encoded(writer, result);
     if (!std::holds_alternative<api::Elsewhere>(result) || TESSERA_PLANTED("elsewhere_stored"))
-      return bytes;
-    // It is put off, and its ID stays new.
-    sink.answer(stamp, bytes);
-    return {};
-  };
-  // A release that cannot read a command files it by its ID and its bytes, so this one must too.
-  if ((may_have_identity(request) || request.scope == api::kCatalogue) &&
-      !api::previous::lacks(request.command, request.format)) [[unlikely]] {
-    const auto identity = may_have_identity(request) ? identity_of(request) : std::nullopt;
-    const Filing filing(request, stamp, own.results_);
-    own.results_.apply(filing.request, filing.stamp, sink, execute,
-                       identity ? &*identity : nullptr);
-  } else {
-    own.results_.apply(request, stamp, sink, execute);
+        [[likely]] {
+      own.results_.keep(write.claim, filed, bytes);
+      sink.answer(filed, bytes);
+    } else {
+      sink.answer(stamp, bytes);  // It is put off, and its ID stays new.
+    }
   }
   own.enlist(own.unswept_, own.lane_->unswept);
   if (!turn.neighbours_.empty()) [[unlikely]]

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "tessera/tickets/tenants/residence.h"
 #include "tessera/tickets/tenants/show.h"
@@ -38,7 +39,7 @@ class alignas(kCacheLineBytes) Tenant {
   // Answers a write exactly once. For a new ID it calls `decide`, and keeps the result. An archived
   // event keeps nothing, and says so.
   void apply(const Request& request, Stamp stamp, AnswerSink& sink,
-             absl::FunctionRef<api::Result(Turn&)> decide);
+             absl::FunctionRef<api::Result(Turn&)> decide, Foreseen* foreseen = nullptr);
 
   // ---- Shipping ----
 
@@ -126,6 +127,11 @@ class alignas(kCacheLineBytes) Tenant {
   void drop_dates();
   [[nodiscard]] Checksum likeness() const;
   bool ship_dates(inventory::CopyStage stage, Round& round);
+
+  // As Results::claim, but it knows which writes are filed otherwise than they were sent. The stamp
+  // becomes the one to file it with.
+  static bool claim_id(Show& show, const Request& request, Stamp& stamp, AnswerSink& sink,
+                       results::Claim& claim);
 
   void save_record(Residence next);
   void set_record(Residence next);

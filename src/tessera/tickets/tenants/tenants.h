@@ -51,9 +51,13 @@ class Tenants {
   // Whether any has ever deleted a payload.
   [[nodiscard]] bool has_erased() const;
 
-  // Optional, and changes nothing: these requests come next. In a large sale, announcing 16 to 64
+  // As Service::expect. In a large sale, announcing 16 to 64
   // at a time lets their cache misses overlap.
   void expect(std::span<const Request> requests);
+  // For Tenant::apply: what that has found out about a write, or null.
+  [[nodiscard]] Foreseen* take_foreseen(const Request& request) {
+    return lane_.foresight.take(request);
+  }
   // For threads that read ahead what the apply thread will need from the disk.
   [[nodiscard]] std::shared_ptr<const results::PageFinder> page_finder() const {
     return lane_.recorder.page_finder();
@@ -97,6 +101,8 @@ class Tenants {
   // Null if the event has no tenant.
   [[nodiscard]] Show* find_show(api::EventId event) const;
   [[nodiscard]] std::vector<api::EventId> events_that(bool (*fits)(const Show&)) const;
+  // Decodes a common command, and has the look-ahead follow it.
+  void foresee_command(const Request& request, const inventory::Event& event, Foreseen& write);
   void load_seats(ForEach for_each);
   void load_results(ForEach for_each);
   // The event of the first alarm, or null. Alarms with nothing to expire are dropped on the way.
@@ -108,7 +114,6 @@ class Tenants {
   absl::flat_hash_map<api::EventId, std::unique_ptr<Tenant>> all_;
   std::vector<api::EventId> sweeping_;  // What is left of the pass that a checkpoint began.
   std::vector<Show*> due_;              // Only during expire_holds.
-  std::vector<std::pair<const Request*, const Tenant*>> expected_;  // Only during expect.
 };
 
 }  // namespace tessera::tenants

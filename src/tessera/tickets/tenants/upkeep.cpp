@@ -1,12 +1,15 @@
 // What Tenants does for many events at once, so that their cache misses overlap.
+#include "tessera/compat/api/previous_commands.h"
 #include "tessera/tickets/tenants/parse.h"
 #include "tessera/tickets/tenants/tenants.h"
 
 namespace tessera::tenants {
 namespace {
 
-// A longer command is not one of the common ones, and not worth decoding twice.
+// A longer command is not one of the common ones, and not worth looking ahead for.
 constexpr size_t kMaxLookaheadBytes = 160;
+// With more, even finding one misses the cache.
+constexpr size_t kTenantsInCache = 256;
 // Enough cache misses to keep the memory busy, and few enough lines to stay in the cache.
 constexpr size_t kEventsExpiredTogether = 16;
 constexpr size_t kEventsFlushedAhead = 4;
@@ -15,31 +18,58 @@ constexpr size_t kClientsPerStep = 2048;
 
 }  // namespace
 
-void Tenants::expect(std::span<const Request> requests) {
-  // With thousands of events even finding one misses the cache. Short loops let those overlap.
-  for (const Request& request : requests) prefetch_key(all_, request.scope);
-  expected_.clear();
-  for (const Request& request : requests) {
-    const Tenant* tenant = find(request.scope);
-    prefetch(tenant, sizeof(Tenant));
-    if (tenant != nullptr && request.kind != RequestKind::kRead)
-      expected_.emplace_back(&request, tenant);
-  }
-  for (const auto& [request, tenant] : expected_)
-    tenant->show(request->scope).results_.prefetch_caller(*request);
-  lane_.recorder.prefetch_keys();
-  for (const auto& [request, tenant] : expected_) {
-    const api::EventId id = request->scope;
-    const inventory::Event* event = tenant->show(id).seats();
-    if (event == nullptr || request->command.size() > kMaxLookaheadBytes) continue;
-    prefetch(event, sizeof *event);
-    const auto follow = [&]<inventory::Foreseeable T>(const T& command) {
-      lane_.lookahead.add(*event, id, command);
+void Tenants::foresee_command(const Request& request, const inventory::Event& event,
+                              Foreseen& write) {
+  if (request.format < kLogFormat && api::previous::lacks(request.command, request.format)) return;
+  const auto follow = [&]<class... T>(boost::mp11::mp_list<T...>) {
+    const auto as = [&]<class One>(One& command) {
+      if (!parse(request, command)) return;
+      write.command = &command;
+      lane_.lookahead.add(event, request.scope, command);
     };
-    with_command(*request, follow, [] {});
+    const uint8_t tag = api::tag_of(request.command);
+    std::ignore = ((tag == boost::mp11::mp_find<api::Command, T>::value &&
+                    (as(lane_.foresight.next_command<T>()), true)) ||
+                   ...);
+  };
+  follow(inventory::ForeseeableCommands{});
+}
+
+// Each loop starts the loads that the next one needs, so the misses of all the requests overlap.
+void Tenants::expect(std::span<const Request> requests) {
+  requests = lane_.foresight.begin(requests);
+  if (all_.size() > kTenantsInCache) {
+    for (const Request& request : requests) prefetch_key(all_, api::tenant_of(request.scope));
   }
-  for (const auto& [request, tenant] : expected_)
-    tenant->show(request->scope).results_.prefetch_client(*request);
+  struct Expected {
+    const Request* request;
+    Foreseen* write;
+    Show* show;
+  };
+  std::array<Expected, Foresight::kMostRequests> room;
+  size_t count = 0;
+  for (size_t number = 0; number < requests.size(); ++number) {
+    const Request& request = requests[number];
+    if (request.kind == RequestKind::kRead || request.command.size() > kMaxLookaheadBytes) continue;
+    const auto found = all_.find(api::tenant_of(request.scope));
+    if (found == all_.end()) continue;
+    Foreseen& write = lane_.foresight.add(number);
+    write.tenant = found->second.get();
+    write.command = {};
+    prefetch(write.tenant, sizeof(Tenant));
+    room[count++] = {&request, &write};
+  }
+  const std::span expected(room.data(), count);
+  for (auto& [request, write, show] : expected) {
+    show = &write->tenant->show_to_change(request->scope);
+    show->results_.foresee(*request, write->claim);
+    const inventory::Event* event = show->seats();
+    if (event == nullptr) continue;
+    prefetch(event, sizeof *event);
+    foresee_command(*request, *event, *write);
+  }
+  lane_.recorder.finish_foreseeing();
+  for (const auto& [request, write, show] : expected) show->results_.foresee_client(write->claim);
   lane_.lookahead.run();
 }
 
@@ -120,6 +150,7 @@ std::function<void(state::Batch&)> Tenants::save() {
 }
 
 void Tenants::sweep(UnixMs now) {
+  lane_.foresight.begin({});  // Its tenants may go.
   lane_.recorder.begin_entry(now);
   for (size_t passed = 0; passed < kClientsPerStep && !sweeping_.empty(); sweeping_.pop_back()) {
     const api::EventId id = sweeping_.back();
