@@ -21,6 +21,16 @@ TEST_F(Sale, TwoPlacesLeftAndThreeBuyersAskForTwo) {
   EXPECT_EQ(total(), (Counts{.held = 4}));
 }
 
+TEST_F(Sale, AvailabilityFollowsTheTimeWithoutAChange) {
+  api::Manifest manifest = one_row(2);
+  manifest.terms.opens_at = now() + 10;
+  create(manifest);
+  for (int read = 0; read < 2; ++read)
+    EXPECT_EQ(get<api::Availability>(api::ReadAvailability{}).sale, api::SaleState::kNotOpen);
+  wait(10);
+  EXPECT_EQ(get<api::Availability>(api::ReadAvailability{}).sale, api::SaleState::kOpen);
+}
+
 TEST_F(Sale, PayingAfterExpiryDoesNotTakeTheSeatFromItsNewOwner) {
   create(one_row(1));
   const Held first = hold(1, {0, 1});

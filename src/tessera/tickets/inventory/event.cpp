@@ -103,6 +103,7 @@ void Event::grow(const api::Addition& addition, const api::Manifest& manifest) {
   venue_->additions.push_back(encode(addition));
   store_.put(state::Key::of_event(id_, kAdditionsTable).add(venue_->additions.size()),
              venue_->additions.back());
+  venue_->last_availability = {};
   state_.grow(std::make_shared<const Layout>(manifest, ByteView()));
 }
 

@@ -74,6 +74,13 @@ class alignas(kCacheLineBytes) Event {
     return leap < venue_->edits_at_leaps.size() ? venue_->edits_at_leaps[leap] : 0;
   }
 
+  // For Read: an encoded answer, and what it depends on. Replicas need not agree on it.
+  struct LastAvailability {
+    std::optional<std::tuple<api::Cursor, api::SaleState, api::Revision>> moment;
+    Bytes result;
+  };
+  [[nodiscard]] LastAvailability& last_availability() const { return venue_->last_availability; }
+
   // As in EventState.
   void join(Series& series) {
     state_.join(series);
@@ -151,6 +158,7 @@ class alignas(kCacheLineBytes) Event {
     Numbering revision_numbering;
     std::vector<uint64_t> edits_at_leaps;  // Empty while all are 0.
     std::vector<Bookmark> bookmarks;
+    LastAvailability last_availability;
   };
   std::unique_ptr<Venue> venue_;
 };

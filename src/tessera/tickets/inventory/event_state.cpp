@@ -78,7 +78,13 @@ Slot EventState::add_hold(const record::Held& held, UnixMs deadline) {
   count(buyer, +1, held.places);
   Hold& hold = holds_[slot];
   hold.buyer = held.buyer;
-  hold.places = held.places;
+  // A slot is used again, nearly always for one run after another, which spares the general copy.
+  if (hold.places.seats.size() == 1 && held.places.seats.size() == 1) [[likely]] {
+    hold.places.seats[0] = held.places.seats[0];
+  } else {
+    hold.places.seats = held.places.seats;
+  }
+  hold.places.standing = held.places.standing;
   hold.newer = kNoSlot;
   hold.older = std::exchange(buyer.newest_hold, slot);
   if (hold.older != kNoSlot) holds_[hold.older].newer = slot;

@@ -33,7 +33,7 @@ template <class Visit>
 void FreeSeats::for_each_stretch(uint32_t strip, Visit visit) const {
   const Strip& shape = layout_->strips[strip];
   const uint64_t free = free_[strip];
-  const uint64_t carry = continues(strip) ? free_[strip - 1] >> (kStripSeats - 1) : 0;
+  const uint64_t carry = (shape.joins & 1) != 0 ? free_[strip - 1] >> (kStripSeats - 1) : 0;
   const uint64_t linked = free & (free << 1 | carry) & shape.joins;
   for (uint64_t starts = free & ~linked; starts != 0; starts &= starts - 1) {
     const uint32_t offset = std::countr_zero(starts);
@@ -61,8 +61,10 @@ void FreeSeats::flip(uint32_t strip, api::SeatRun piece) {
   free_[strip] ^= bits;
   count_ = (free_[strip] & bits) != 0 ? count_ + piece.count : count_ - piece.count;
   index(strip);
-  if (continues(strip)) index(strip - 1);
-  if (shape.count == kStripSeats && continues(strip + 1)) index(strip + 1);
+  if ((shape.joins & 1) != 0) [[unlikely]]
+    index(strip - 1);
+  if (shape.count == kStripSeats && continues(strip + 1)) [[unlikely]]
+    index(strip + 1);
 }
 
 template <class Visit>
@@ -101,11 +103,17 @@ std::optional<uint32_t> FreeSeats::next_strip(Range& range, uint64_t lengths) co
   return range.by_tier ? layout_->by_tier[at] : at;
 }
 
+std::optional<uint32_t> FreeSeats::first_strip(uint64_t lengths, Filter filter) const {
+  if (!filter.section && !filter.tier) [[likely]]
+    return in_order_.first(lengths);
+  std::optional<uint32_t> strip;
+  any_range(filter, [&](Range range) { return (strip = next_strip(range, lengths)).has_value(); });
+  return strip;
+}
+
 std::optional<api::SeatNumber> FreeSeats::best(uint32_t count, Filter filter) const {
   for (const uint64_t lengths : {stranding_none(count), length_bit(count + 1)}) {
-    std::optional<uint32_t> strip;
-    any_range(filter,
-              [&](Range range) { return (strip = next_strip(range, lengths)).has_value(); });
+    const std::optional<uint32_t> strip = first_strip(lengths, filter);
     if (!strip) continue;
     api::SeatNumber first = 0;
     for_each_stretch(*strip, [&](api::SeatRun stretch) {
@@ -118,10 +126,7 @@ std::optional<api::SeatNumber> FreeSeats::best(uint32_t count, Filter filter) co
 }
 
 std::optional<uint32_t> FreeSeats::first_room_for(uint32_t count, Filter filter) const {
-  std::optional<uint32_t> strip;
-  any_range(filter,
-            [&](Range range) { return (strip = next_strip(range, at_least(count))).has_value(); });
-  return strip;
+  return first_strip(at_least(count), filter);
 }
 
 api::SeatRuns FreeSeats::lowest(uint32_t count, Filter filter) const {

@@ -53,6 +53,8 @@ class FreeSeats {
   [[nodiscard]] Range range_in_tier(uint32_t begin, uint32_t end, uint16_t tier) const;
   // Takes from the range the first strip in which a stretch of a wanted length starts.
   std::optional<uint32_t> next_strip(Range& range, uint64_t lengths) const;
+  // The same among all that pass the filter.
+  [[nodiscard]] std::optional<uint32_t> first_strip(uint64_t lengths, Filter filter) const;
   // Calls visit(stretch) for those that start in the strip, until it returns false. Lengths stop
   // at 64.
   template <class Visit>

@@ -20,7 +20,7 @@ void add_row(Layout& layout, uint16_t section, const api::Row& row) {
     if (done == 0) strip.joins &= ~bits_of(strip.count, 1);
     strip.count += count;
     layout.seat_count += count;
-    while (layout.strip_near.size() * kStripSeats < layout.seat_count) {
+    while (layout.strip_near.size() * Layout::kNearSeats < layout.seat_count) {
       layout.strip_near.push_back(strips.size() - 1);
     }
   }

@@ -44,15 +44,21 @@ struct Layout {
   // Canonical. Nothing if one of the areas is not there.
   [[nodiscard]] std::optional<api::SeatRuns> seats_of(const std::vector<api::Area>& areas) const;
 
+  // The number of the strip that has the seat.
+  [[nodiscard]] uint32_t strip_of(api::SeatNumber seat) const {
+    uint32_t at = strip_near[seat / kNearSeats];
+    const auto ends_before = [&](const Strip& strip) { return strip.first + strip.count <= seat; };
+    at += ends_before(strips[at]) ? 1 : 0;  // No processor could predict this step.
+    while (ends_before(strips[at])) [[unlikely]]++ at;
+    return at;
+  }
   // Calls visit(strip's number, seats in it) for each piece of the runs, in order.
   template <class Visit>
-  void for_each_piece(const api::SeatRuns& seats, Visit visit) const {
+  [[gnu::always_inline]] void for_each_piece(const api::SeatRuns& seats, Visit visit) const {
     for (api::SeatRun run : seats) {
-      uint32_t at = strip_near[run.first / kStripSeats];
-      for (; run.count > 0; ++at) {
-        const uint32_t end = strips[at].first + strips[at].count;
-        if (end <= run.first) continue;
-        const uint32_t count = std::min(run.count, end - run.first);
+      if (run.count == 0) continue;
+      for (uint32_t at = strip_of(run.first); run.count > 0; ++at) {
+        const uint32_t count = std::min(run.count, strips[at].first + strips[at].count - run.first);
         visit(at, api::SeatRun{run.first, count});
         run = {run.first + count, run.count - count};
       }
@@ -65,9 +71,10 @@ struct Layout {
     uint16_t next = 0;   // 0: none.
     Bytes rows;          // Each row's label and length, encoded.
   };
+  static constexpr uint32_t kNearSeats = 16;
   uint32_t seat_count = 0;
   std::vector<Strip> strips;
-  std::vector<uint32_t> strip_near;      // The strip of every 64th seat.
+  std::vector<uint32_t> strip_near;      // The strip of every kNearSeats-th seat.
   std::vector<uint32_t> section_starts;  // Each section's first strip, and then the end.
   std::vector<uint32_t> by_tier;         // The strips, sorted by tier and then by number.
   std::vector<uint16_t> pool_tiers;

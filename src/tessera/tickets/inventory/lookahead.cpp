@@ -132,7 +132,7 @@ void Lookahead::finish(const Closing& closing) {
 }
 
 // Takes every search one level down, and keeps those that have further to go.
-void Lookahead::search() {
+[[gnu::flatten]] void Lookahead::search() {
   std::erase_if(openings_, [](Opening& opening) {
     if (opening.search.wanted == 0) return true;
     const Stock& stock = opening.event->state().stock();
@@ -142,7 +142,7 @@ void Lookahead::search() {
   });
 }
 
-void Lookahead::run() {
+[[gnu::noinline]] void Lookahead::run() {
   cipher_.decipher(holds_);
   for (size_t i = 0; i < holds_.size(); ++i) closings_[i].number = holds_[i].value;
   holds_.clear();

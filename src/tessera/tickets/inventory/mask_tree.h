@@ -18,6 +18,8 @@ class MaskTree {
   void set(uint32_t at, uint64_t mask);
   // The first place in [begin, end) whose mask shares a bit with `wanted`, or `end`.
   [[nodiscard]] uint32_t find(uint32_t begin, uint32_t end, uint64_t wanted) const;
+  // The same for the whole array.
+  [[nodiscard]] std::optional<uint32_t> first(uint64_t wanted) const;
 
   // A search of the whole array that takes one level at a time, and prefetches the next.
   struct Descent {

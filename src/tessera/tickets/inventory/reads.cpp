@@ -183,9 +183,17 @@ api::OrderPage with_payloads(api::OrderPage page, std::span<const Unread> unread
 }  // namespace
 
 void Read::run(const api::ReadAvailability& /*command*/) const {
+  const api::SaleState sale = state_.sale_at(reply_.stamp.time);
+  const api::Revision revision = event_.shown_revision();
+  // A crowd asks this many times between two changes. Channels and dates change without a record.
+  Event::LastAvailability& last = event_.last_availability();
+  const bool stands_alone = state_.channels().by_name().empty() && !api::is_series(event_.id());
+  const std::tuple moment(event_.journal().cursor(), sale, revision);
+  if (stands_alone && last.moment == moment) return reply_.sink.answer(reply_.stamp, last.result);
+
   api::Availability availability = state_.stock().totals();
-  availability.sale = state_.sale_at(reply_.stamp.time);
-  availability.revision = event_.shown_revision();
+  availability.sale = sale;
+  availability.revision = revision;
   for (const auto& [name, channel] : state_.channels().by_name()) {
     uint32_t free = state_.stock().free_seats(channel.id).count();
     for (const auto& [pool, count] : channel.shares)
@@ -195,6 +203,9 @@ void Read::run(const api::ReadAvailability& /*command*/) const {
   }
   if (api::is_series(event_.id())) add_dates(availability, *state_.series(), reply_.stamp.time);
   reply_.now(availability);
+  if (!stands_alone) return;
+  last.moment = moment;
+  last.result = reply_.buffer;
 }
 
 void Read::run(const api::ReadSeatMap& command) const {

@@ -58,7 +58,8 @@ Stock::Homes& Stock::homes() {
   return *homes_;
 }
 
-void Stock::recount(Counts& part, uint16_t tier, uint32_t count, SeatState from, SeatState to) {
+[[gnu::always_inline]] inline void Stock::recount(Counts& part, uint16_t tier, uint32_t count,
+                                                  SeatState from, SeatState to) {
   const auto source = kCountOf[static_cast<size_t>(from)];
   const auto target = kCountOf[static_cast<size_t>(to)];
   TESSERA_CHECK(part.*source >= count);
@@ -68,24 +69,35 @@ void Stock::recount(Counts& part, uint16_t tier, uint32_t count, SeatState from,
   }
 }
 
-void Stock::move(const api::Places& places, SeatState from, SeatState to) {
-  const unsigned change = static_cast<unsigned>(from) ^ static_cast<unsigned>(to);
-  layout_->for_each_piece(places.seats, [&](uint32_t strip, api::SeatRun piece) {
-    for (api::SeatRun rest = piece; rest.count > 0;) {
-      const uint32_t offset = rest.first % kStatesPerWord;
-      const uint32_t count = std::min(rest.count, kStatesPerWord - offset);
-      const uint64_t each = bits_of(2 * offset, 2 * count) / 3;  // A 1 for each seat.
-      uint64_t& word = states_[rest.first / kStatesPerWord];
-      TESSERA_CHECK((word & each * 3) == each * static_cast<unsigned>(from));
-      word ^= each * change;
-      rest = {rest.first + count, rest.count - count};
-    }
-    if (from == SeatState::kFree || to == SeatState::kFree) free_.flip(strip, piece);
-    const Strip& shape = layout_->strips[strip];
-    recount(totals_.sections[shape.section], shape.tier, piece.count, from, to);
-  });
+// Inlined where the states are constants, which halves the work outside the index.
+[[gnu::always_inline]] inline void Stock::move_inline(const api::Places& places, SeatState from,
+                                                      SeatState to) {
+  constexpr uint64_t kEachSeat = UINT64_MAX / 3;  // A 1 in each state's place.
+  const uint64_t before = kEachSeat * static_cast<unsigned>(from);
+  const uint64_t change = before ^ kEachSeat * static_cast<unsigned>(to);
+  const Layout& layout = *layout_;
+  layout.for_each_piece(
+      places.seats, [&](uint32_t strip, api::SeatRun piece) __attribute__((always_inline)) {
+        api::SeatRun rest = piece;
+        do {
+          const uint32_t offset = rest.first % kStatesPerWord;
+          const uint32_t count = std::min(rest.count, kStatesPerWord - offset);
+          const uint64_t bits = bits_of(2 * offset, 2 * count);
+          uint64_t& word = states_[rest.first / kStatesPerWord];
+          TESSERA_CHECK(((word ^ before) & bits) == 0);
+          word ^= change & bits;
+          rest = {rest.first + count, rest.count - count};
+        } while (rest.count > 0);
+        const Strip& shape = layout.strips[strip];
+        recount(totals_.sections[shape.section], shape.tier, piece.count, from, to);
+        if (from == SeatState::kFree || to == SeatState::kFree) free_.flip(strip, piece);
+      });
   const auto [pool, count] = places.standing;
-  if (count > 0) recount(totals_.pools[pool], layout_->pool_tiers[pool], count, from, to);
+  if (count > 0) recount(totals_.pools[pool], layout.pool_tiers[pool], count, from, to);
+}
+
+void Stock::move(const api::Places& places, SeatState from, SeatState to) {
+  move_inline(places, from, to);
 }
 
 SeatState Stock::flip(api::SeatRun seats, Home home) {
@@ -116,6 +128,8 @@ void Stock::push(api::Share share, ChannelId channel, SeatState from) {
 }
 
 void Stock::take(const api::Places& places, ChannelId channel, SeatState to) {
+  if (channel == kGeneralSale && to == SeatState::kHeld) [[likely]]
+    return move_inline(places, SeatState::kFree, SeatState::kHeld);
   if (channel == kGeneralSale) return move(places, SeatState::kFree, to);
   for (const api::SeatRun run : places.seats) move({{run}}, flip(run, channel), to);
   const auto [pool, count] = places.standing;
@@ -123,6 +137,8 @@ void Stock::take(const api::Places& places, ChannelId channel, SeatState to) {
 }
 
 void Stock::give_back(const api::Places& places, ChannelId channel, SeatState from) {
+  if (!homes_ && from == SeatState::kHeld) [[likely]]
+    return move_inline(places, SeatState::kHeld, SeatState::kFree);
   if (!homes_) return move(places, from, SeatState::kFree);
   for (const api::SeatRun seats : places.seats) {
     for_each_alike(seats,
@@ -193,7 +209,7 @@ api::SeatMap Stock::map_for(ChannelId channel) const {
 
 void Stock::prefetch_seat(api::SeatNumber seat) const {
   // At worst a neighbour of the seat's strip, which nearly always shares its cache lines.
-  const uint32_t strip = layout_->strip_near[seat / kStripSeats];
+  const uint32_t strip = layout_->strip_near[seat / Layout::kNearSeats];
   const Strip& shape = layout_->strips[strip];
   prefetch_state(seat);
   if (homes_) prefetch(&homes_->seats[seat]);

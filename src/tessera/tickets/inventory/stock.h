@@ -121,8 +121,9 @@ class Stock {
   void for_each_alike(api::SeatRun seats, Visit visit) const;
   // The places must all be in the state `from`.
   void move(const api::Places& places, api::SeatState from, api::SeatState to);
-  void recount(api::Counts& part, uint16_t tier, uint32_t count, api::SeatState from,
-               api::SeatState to);
+  inline void move_inline(const api::Places& places, api::SeatState from, api::SeatState to);
+  inline void recount(api::Counts& part, uint16_t tier, uint32_t count, api::SeatState from,
+                      api::SeatState to);
   // Adds the seats to the free ones of their home, or takes them out. Returns how they look there.
   api::SeatState flip(api::SeatRun seats, Home home);
   void set_home(api::SeatRun seats, Home kept_bits, Home added_bits);
