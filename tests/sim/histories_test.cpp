@@ -38,25 +38,6 @@ TEST_P(Histories, ThatDifferStopTheRestThoughTheFirstTwoWereRestarted) {
   world.reset();
 }
 
-TEST_P(Histories, ThatWereRecordedDoNotStopAGroupThatHasBeenMended) {
-  lose_a_sale();
-  std::vector<std::pair<PacketPtr, Address>> recording;
-  world->fabric().set_filter([&](const Packet& packet, Address to) {
-    recording.emplace_back(std::make_shared<Packet>(packet), to);
-    return false;
-  });
-  node(d).start();
-  until("the stops", [&] { return stopped(a) && stopped(b) && stopped(c); });
-  world->fabric().set_filter({});
-  node(d).kill();
-  for (const ReplicaId id : {a, b, c}) node(id).vouch();
-  for (const ReplicaId id : {a, b, c}) node(id).start();
-  for (const auto& [packet, to] : recording) world->fabric().send(packet, {&to, 1});
-  EXPECT_FALSE(seats_are_free());
-  EXPECT_FALSE(stopped(a) || stopped(b) || stopped(c));
-  world.reset();
-}
-
 // A leader that is restored with its memory logs other entries under the era of those that it lost.
 TEST_P(Histories, OfOneEraAreToldApartByItsLastEntries) {
   start();

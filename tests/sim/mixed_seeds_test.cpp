@@ -25,10 +25,10 @@ TEST(MixedSeeds, PassWithAnUpgradeSpillsAndChangesOfHost) {
                      {.rollbacks = true, .upgrade = true, .host_changes = true, .spills = true});
 }
 
-TEST(MixedSeeds, PassWithVouchedMoves) { expect_mix_to_pass(1, 40, {.vouched_moves = true}); }
+TEST(MixedSeeds, PassWithCopies) { expect_mix_to_pass(1, 40, {.copies = true}); }
 
-TEST(MixedSeeds, PassWithVouchedMovesAndOldHostsThatStartAgain) {
-  expect_mix_to_pass(41, 80, {.rollbacks = true, .host_changes = true, .vouched_moves = true});
+TEST(MixedSeeds, PassWithCopiesAndOldHostsThatStartAgain) {
+  expect_mix_to_pass(41, 80, {.rollbacks = true, .host_changes = true, .copies = true});
 }
 
 TEST(MixedSeeds, PassWithSpillsAndStepsOfTheClocks) {

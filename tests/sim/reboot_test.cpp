@@ -126,7 +126,6 @@ TEST_P(Reboots, WithTwoWipedPeersWaitForTheOperator) {
   expect_silence();
   EXPECT_EQ(report(c).awaited, only(d) | only(e));
   for (const ReplicaId id : {a, b, c}) node(id).vouch();
-  start_again({a, b, c});
   EXPECT_EQ(status_of(hold_the_seats()), api::Status::kConflict);
 }
 

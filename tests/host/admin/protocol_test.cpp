@@ -146,15 +146,5 @@ TEST_F(Protocol, AnOversizedAnswerBecomesAnError) {
   EXPECT_NE(answer_of(status).error.find("too large"), std::string::npos);
 }
 
-TEST(Waits, OfACopyThatAllKnowOfAreForABetterLog) {
-  replica::Report report;
-  report.awaited = only(3);
-  report.moved = true;
-  report.readiness = Readiness::kWithheld;
-  EXPECT_TRUE(describe_wait(0, 1, report).starts_with("it waits for replica 3: it is a copy"));
-  report.readiness = Readiness::kMayVote;
-  EXPECT_TRUE(describe_wait(0, 1, report).starts_with("it waits for replica 3, whose log may"));
-}
-
 }  // namespace
 }  // namespace tessera::admin

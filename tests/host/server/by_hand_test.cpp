@@ -64,6 +64,15 @@ class ByHand : public testing::Test {
     return run_tessera({"vouch", "-c", file_, "-g", "0", "-r", std::to_string(id), "--yes"});
   }
 
+  void recover_with_loss() {
+    for (const auto& [id, process] : running_) status(id);
+    const Ran refused = run_tessera({"recover", "-c", file_, "-g", "0"});
+    EXPECT_TRUE(refused.code == 1 && mentions(refused.output, "--accept-loss")) << refused.output;
+    const Ran ran = run_tessera({"recover", "-c", file_, "-g", "0", "--accept-loss"});
+    ASSERT_EQ(ran.code, 0) << ran.output;
+    await_ready();
+  }
+
   void sell() {
     client::Client staff(client::load_options(file_, KeyKind::kOperator));
     const client::NewEvent show{.name = "show", .manifest = api::grid_manifest(1, 1, 10)};
@@ -117,37 +126,30 @@ TEST_F(ByHand, AGroupBeginsOnceAllHaveStarted) {
   sell();
 }
 
-TEST_F(ByHand, ThreeFoundersBeginOnTheOperatorsWordAndTheOthersJoinLater) {
+TEST_F(ByHand, ThreeFoundersTakeNoVouchAndBeginWhenTheOthersCome) {
   EXPECT_EQ(run_tessera({"vouch", "-c", file_, "-g", "0", "-r", "0"}).code, 1);
-  for (const ReplicaId id : {0, 1, 2}) ASSERT_EQ(vouch(id).code, 0);
   start({0, 1, 2});
-  await_ready();
-  sell();
-  EXPECT_TRUE(mentions(vouch(3).output, "has a leader"));
+  ASSERT_TRUE(status(0).founding);
+  const Ran refused = vouch(0);
+  EXPECT_TRUE(refused.code == 1 && mentions(refused.output, "other founders")) << refused.output;
   start({3, 4});
   await_ready();
-  EXPECT_EQ(status(3).host.rejoins, 1);
+  sell();
+  EXPECT_TRUE(mentions(vouch(3).output, "needs no vouching"));
   running_.erase(0);
   running_.erase(1);
   expect_the_order();
 }
 
-TEST_F(ByHand, RootDoesNotVouchForAnotherUsersReplica) {
-  if (geteuid() != 0) GTEST_SKIP() << "only root can give a file away";
-  ASSERT_EQ(chown((folder_ / "g0-r0/identity").c_str(), 65534, 65534), 0);
-  const Ran refused = vouch(0);
-  EXPECT_EQ(refused.code, 1);
-  EXPECT_TRUE(mentions(refused.output, "as the replica's user")) << refused.output;
-}
-
-TEST_F(ByHand, ACopyAndTwoLateFoundersDoNotFoundTheGroupAgain) {
-  for (const ReplicaId id : {2, 3, 4}) ASSERT_EQ(vouch(id).code, 0);
-  start({2, 3, 4});
+TEST_F(ByHand, ThreeUnusedDirectoriesDoNotFoundTheGroupAgain) {
+  start(all_);
   await_ready();
   sell();
   running_.clear();
-  fs::remove_all(folder_ / "g0-r2");
-  fs::copy(scratch_ / "init/g0-r2", folder_ / "g0-r2");
+  for (const char* name : {"g0-r0", "g0-r1", "g0-r2"}) {
+    fs::remove_all(folder_ / name);
+    fs::copy(scratch_ / "init" / name, folder_ / name);
+  }
   start({0, 1, 2}, {"--marks", scratch_ / "new-machines"});
   EXPECT_TRUE(logs(2, "waiting for"));
   EXPECT_FALSE(admin_->find_leader(0, 1500ms));
@@ -179,10 +181,9 @@ TEST_F(ByHand, AllFiveCopiedElsewhereWaitForTheOperatorsWord) {
   fs::copy(scratch_ / "old", folder_, fs::copy_options::recursive);
   const Ran up = run_tessera({"cluster", "up", folder_});
   EXPECT_EQ(run_tessera({"cluster", "down", folder_}).code, 0);
-  EXPECT_TRUE(mentions(up.output, "tessera vouch")) << up.output;
-  for (const ReplicaId id : all_) ASSERT_EQ(vouch(id).code, 0);
+  EXPECT_TRUE(mentions(up.output, "tessera recover")) << up.output;
   start(all_);
-  expect_founders(all_);
+  recover_with_loss();
   expect_the_order();
 }
 
@@ -203,12 +204,8 @@ TEST_F(ByHand, FourThatLostTheirMarksAndFetchedFromTheFifthComeBackOnTheOperator
     ASSERT_EQ(status(id).host.rejoins, 1);
   }
   running_.clear();
-  for (const char* id : {"0", "1", "2"}) {
-    const Ran ran = run_tessera({"vouch", "-c", file_, "-g", "0", "-r", id, "--yes", "--vacated"});
-    ASSERT_EQ(ran.code, 0) << ran.output;
-  }
   start({0, 1, 2});
-  expect_founders({0, 1, 2});
+  recover_with_loss();
   expect_the_order();
 }
 

@@ -60,7 +60,9 @@ class BenchTop : public testing::Test, Observer, Network, Directory, public Log 
             synced,
             {},
             {},
-            std::vector(5, Incarnation::kFounder)};
+            std::vector(5, Incarnation::kFounder),
+            false,
+            true};
   }
 
   // Takes the messages of one kind sent to peers so far, each with its receiver.

@@ -25,7 +25,8 @@ class LoneReplica : public testing::Test, Network, Directory, Log, Machine, Snap
               wire::StayAnswer{.asker = 0,
                                .id = id,
                                .incarnation = Incarnation::kFounder,
-                               .voters = std::vector(5, Incarnation::kFounder)});
+                               .voters = std::vector(5, Incarnation::kFounder),
+                               .knows_lines = true});
     }
   }
 

@@ -31,8 +31,8 @@ Nemesis::Nemesis(World& world, bool rollbacks, bool host_changes)
   if (host_changes) faults_.insert(faults_.end(), random_.one_of({0, 2}), &Nemesis::change_host);
 }
 
-void Nemesis::add_vouched_moves() {
-  faults_.insert(faults_.end(), faults_.size() / 4 + 1, &Nemesis::move_with_a_vouch);
+void Nemesis::add_copies() {
+  faults_.insert(faults_.end(), faults_.size() / 4 + 1, &Nemesis::copy_to_a_new_host);
 }
 
 void Nemesis::rage(Duration duration) {
@@ -75,7 +75,7 @@ void Nemesis::watch_for_too_few_voters() {
     watch_for_too_few_voters();
     size_t voters = world_.all().size();
     bool waits = false;
-    // It goes only by what the replicas report, as `tessera vouch` must.
+    // It goes only by what the replicas report, as an operator must.
     replica::Report best;
     for (const ReplicaId id : world_.all()) {
       const replica::Report report = world_.node(id).report();
@@ -92,7 +92,6 @@ void Nemesis::watch_for_too_few_voters() {
       if (!world_.node(id).up() || world_.node(id).proven()) continue;
       world_.node(id).vouch();
       world_.node(wrong_clock_).set_clock_error({});
-      world_.node(id).start();
     }
   });
 }
@@ -125,26 +124,6 @@ void Nemesis::spare_a_majority() {
   // The benchmarks' control has no way round a leader that is cut off from a client.
   if (world_.settings().spread != Spread::kLeader) return;
   for (size_t c = 0; c < world_.clients().size(); ++c) world_.fabric().mend_all_of(Clients::ip(c));
-}
-
-// A copy may wait for a machine that is gone, or for a replica that was wiped or left behind since.
-// No old host starts any more, so the operator can say that they are vacated.
-void Nemesis::see_moves_through() {
-  world_.heal();
-  for (int round = 0; round < 3; ++round) {
-    world_.run_for(1500ms);
-    if (world_.leader()) continue;
-    for (const ReplicaId id : good_disks()) {
-      Node& node = world_.node(id);
-      if (node.report().awaited == 0) continue;
-      if (round == 0 && node.report().moved && !node.proven()) {
-        node.vouch(Proof::kMoved);
-      } else if (round > 0) {
-        node.vouch_as_vacated();
-      }
-      node.start();
-    }
-  }
 }
 
 // Faults at random times seldom land in the few milliseconds after a vote or a change of members.
@@ -441,13 +420,10 @@ void Nemesis::return_in_a_lull(ReplicaId id, std::span<const ReplicaId> away,
   for (const ReplicaId other : holders) restart_later(other);
 }
 
-void Nemesis::move_with_a_vouch(ReplicaId id) {
-  Node& node = world_.node(id);
-  if (node.lost()) return;
-  world_.scheduler().trace(1, "r{} moves", id);
-  Node::Image left = node.move();
+void Nemesis::copy_to_a_new_host(ReplicaId id) {
+  if (!may_lose(id)) return;
+  Node::Image left = world_.node(id).move();
   if (host_changes_) left_hosts_[id] = std::move(left);
-  node.vouch(Proof::kMoved);
   restart_later(id);
 }
 

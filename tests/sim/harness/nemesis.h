@@ -11,11 +11,9 @@ class Nemesis {
   // are also rebooted and restored, and with `host_changes` too their volumes leave and return.
   Nemesis(World& world, bool rollbacks, bool host_changes);
 
-  void add_vouched_moves();
+  void add_copies();
   // Strikes for this long. Faults still in force at the end stay so.
   void rage(Duration duration);
-  // Heals all, and does what the runbook asks for moved copies that then still wait.
-  void see_moves_through();
   // Heals a random majority of good disks, or one more if some lack a proof, and their links to
   // clients. The rest stay as they are.
   void spare_a_majority();
@@ -59,8 +57,8 @@ class Nemesis {
   void return_to_host(ReplicaId id);
   void return_in_a_lull(ReplicaId id, std::span<const ReplicaId> away,
                         std::span<const ReplicaId> holders);
-  // Copies its files to a new host and vouches for them, without vacating the old one.
-  void move_with_a_vouch(ReplicaId id);
+  // Copies its files to a new host. The old one keeps them, and may start again.
+  void copy_to_a_new_host(ReplicaId id);
   void replace(ReplicaId id);
   void hand_over(ReplicaId id);
   void drain(ReplicaId id);

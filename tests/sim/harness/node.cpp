@@ -5,7 +5,6 @@
 #include "sim/harness/watched_log.h"
 #include "tessera/base/codec.h"
 #include "tessera/base/hooks.h"
-#include "tessera/host/storage/vacate.h"
 
 namespace tessera::sim {
 namespace {
@@ -27,23 +26,7 @@ struct Found {
   std::shared_ptr<storage::LogParts> log;
   replica::Recovery recovery;
   std::unique_ptr<StateMachine> state;
-  bool lacks_a_stay;  // One of its own, of which it has told a peer.
 };
-
-wire::Stay stay_of(const Life& life, const std::vector<wire::Stay>& stays) {
-  const auto found = std::ranges::find_if(stays, [&life](const wire::Stay& stay) {
-    return stay.id == life.id && stay.incarnation == life.incarnation;
-  });
-  return found == stays.end() ? wire::Stay{life.id, life.incarnation} : *found;
-}
-
-std::vector<wire::Stay> stays_in(const Packet& packet) {
-  const std::optional<wire::PeerMessage> message = peer_message(packet);
-  if (!message) return {};
-  if (const auto* ask = std::get_if<wire::StayAsk>(&*message)) return ask->stays;
-  if (const auto* answer = std::get_if<wire::StayAnswer>(&*message)) return answer->stays;
-  return {};
-}
 
 }  // namespace
 
@@ -56,9 +39,6 @@ class Node::Server final : private Observer {
         life_{node.id_, node.incarnation_},
         run_(around_.scheduler.random().uid()),
         directory_(std::move(found.directory)),
-        vouched_(found.recovery.proof() == Proof::kVouched),
-        moved_(found.recovery.proof() >= Proof::kMoved),
-        lacks_a_stay_(found.lacks_a_stay),
         process(
             around_.scheduler, [this] { begin_turn(); }, [this] { return end_turn(); }),
         socket_(around_.fabric, node.address(), run_,
@@ -77,7 +57,6 @@ class Node::Server final : private Observer {
     if (!node.diverged_.empty()) replica.stay_stopped(node.diverged_);
     socket_.watch([this](const Packet& packet) {
       around_.oracle.sent(life_, packet);
-      if (!node_.proven_ || vouched_ || moved_) note_stay(stay_of(life_, stays_in(packet)));
       process.spend(node_.paces_.per_datagram);
     });
   }
@@ -91,11 +70,6 @@ class Node::Server final : private Observer {
     return std::chrono::duration_cast<Duration>((around_.scheduler.now() - since) * gain);
   }
 
-  void note_stay(const wire::Stay& stay) {
-    wire::Stay& told = node_.latest_told_.try_emplace(life_.incarnation, stay).first->second;
-    told = std::max(told, stay);
-  }
-
   void begin_turn() {
     const Instant now = around_.scheduler.now();
     replica.set_time(now + slewed(), true_time(now + node_.clock_error_ + node_.clock_steps_));
@@ -106,6 +80,8 @@ class Node::Server final : private Observer {
   }
 
   Instant end_turn() {
+    if (node_.vouching_)
+      node_.vouching_ = node_.vouch_answer_.emplace(replica.vouch()) == VouchAnswer::kNotWaiting;
     const Instant next = replica.poll();
     check_format();
     log.flush();
@@ -170,21 +146,18 @@ class Node::Server final : private Observer {
     directory_->set_proof(proof);
     node_.proven_ = proof != Proof::kNone;
     try {
-      if (moved_ && proof == Proof::kNewest) directory_->forget_move();
+      if (node_.proven_) directory_->forget_lack();
     } catch (const storage::DiskError& error) {
-      return exit(error.what(), false);
+      exit(error.what(), false);
     }
-    if (!std::exchange(vouched_, false) || node_.proven_) return;
-    require(lacks_a_stay_, "vouch: that for replica {} falls, though its disk has its latest stay",
-            life_.id);
-    // A peer knows of a start that was cut short. The runbook says to vouch once more.
-    process.after(100ms, [this] {
-      if (node_.proven_) return;
-      node_.vouch_ = Proof::kVouched;
-      node_.proven_ = true;
-      exit("it is vouched for again", false);
-      around_.scheduler.after(0us, [&node = node_] { node.start(); });
-    });
+  }
+
+  void shown_short(std::string_view reason) override {
+    try {
+      directory_->record_lack(reason);
+    } catch (const storage::DiskError& error) {
+      exit(error.what(), false);
+    }
   }
 
   void pledge_wanted(uint8_t asked) override {
@@ -216,9 +189,6 @@ class Node::Server final : private Observer {
   Life life_;
   Run run_;
   std::unique_ptr<storage::DataDirectory> directory_;
-  bool vouched_;
-  bool moved_;
-  bool lacks_a_stay_;
   std::shared_ptr<std::string> exiting_;
   std::deque<std::pair<PacketPtr, Instant>> bodies_;  // And when each came.
 
@@ -295,27 +265,20 @@ void Node::boot(std::string rejoin_reason) {
                  : CheckpointMeta{.membership = founding_membership(addresses_.size())});
         const Life life{id_, incarnation_};
         Oracle& oracle = surroundings_.oracle;
-        wire::Stay stay = stay_of(life, {});
         storage::OpenedLog log =
             directory->open_log([&](RecordKind kind, Index index, ByteView record) {
               oracle.synced(life, oracle.logged(life, kind, index, record));
-              if (kind == RecordKind::kVote)
-                stay = stay_of(life, wire::decode_vote(record).value().stays);
               return recovery.add(kind, index, record);
             });
         if (log.parts && recovery.finish()) {
-          if (const auto vouch = std::exchange(vouch_, {}))
-            directory->set_proof(log.proof = *vouch);
-          const bool proven = log.proof != Proof::kNone && log.proof != Proof::kMovedWithoutVouch;
+          const bool proven = log.proof == Proof::kNewest;
           require(lost_ || !proven_ || proven,
                   "proof: replica {} has lost its proof, but neither its disk nor its memory", id_);
           proven_ = proven;
-          const auto told = latest_told_.find(incarnation_);
           recovery.set_proof(log.proof);
           server_ = std::make_unique<Server>(
               *this, Found{std::move(directory), std::move(log.parts), std::move(recovery),
-                           surroundings_.workload.open(state_),
-                           told != latest_told_.end() && told->second > stay});
+                           surroundings_.workload.open(state_)});
           return;
         }
         rejoin_reason = log.parts ? "entries are missing" : log.problem;
@@ -345,28 +308,22 @@ void Node::reboot() {
   cut_power();
   surroundings_.scheduler.trace(1, "r{} is rebooted", id_);
   memory_->contents.clear();
-  proven_ = false;
+  proven_ = vouching_ = false;
 }
 
 Node::Image Node::move() {
-  kill();
+  harm("is copied to a new machine");
   Image left = image();
   reboot();
-  storage::write_move_record(disk_, directory_options(), incarnation_);
+  disk_.restore(kMarksFolder, {});
   return left;
 }
 
-void Node::vouch(Proof proof) {
-  kill();
+void Node::vouch() {
   surroundings_.scheduler.trace(1, "r{} is vouched for", id_);
-  vouch_ = proof;
-  proven_ = true;
-  diverged_.clear();
-}
-
-void Node::vouch_as_vacated() {
-  vouch();
-  storage::remove_move_record(disk_, directory_options(), incarnation_);
+  vouching_ = true;
+  vouch_answer_.reset();
+  tell([](replica::Replica& /*replica*/) {});
 }
 
 void Node::pledge(uint8_t format) {
@@ -397,6 +354,7 @@ void Node::harm(std::string_view how) {
   kill();
   surroundings_.scheduler.trace(1, "r{} {}", id_, how);
   lost_ = true;
+  vouching_ = false;
 }
 
 void Node::wipe() {

@@ -54,11 +54,11 @@ class Node {
   void cut_power();
   // Loses both.
   void reboot();
-  // Kills it, and gives its next start the operator's word.
-  void vouch(Proof proof = Proof::kVouched);
-  // The same, with the word that no earlier host will start it.
-  void vouch_as_vacated();
-  // Its files go to a new machine at the same address. Returns the one that they leave.
+  // Gives it the operator's word, as `tessera vouch` does, until its answer is final. If it is
+  // down, that begins at its next start.
+  void vouch();
+  [[nodiscard]] std::optional<VouchAnswer> vouch_answer() const { return vouch_answer_; }
+  // Its files are copied to a new machine at the same address. Returns the one that they leave.
   Image move();
   // Gives it the release whose newest format this is, and restarts it if it ran another. The
   // previous release is this code, but it pledges no later format. If it refuses the files, this
@@ -106,8 +106,8 @@ class Node {
   [[nodiscard]] bool running() const;
   // Its disk was harmed, and it has not been a ready voter since.
   [[nodiscard]] bool lost();
-  // Its memory says that its disk is its newest.
-  [[nodiscard]] bool proven() const { return proven_; }
+  // Its memory says that its disk is its newest, or the operator is about to.
+  [[nodiscard]] bool proven() const { return proven_ || vouching_; }
   // Empty of all news while it is down.
   [[nodiscard]] replica::Report report() const;
   [[nodiscard]] bool leads() const;
@@ -144,9 +144,8 @@ class Node {
   uint8_t release_ = kLogFormat;
   bool lost_ = true;
   bool proven_ = true;
-  std::optional<Proof> vouch_;
-  std::map<Incarnation, wire::Stay>
-      latest_told_;  // Of its own stays, in any run and from any disk.
+  bool vouching_ = false;
+  std::optional<VouchAnswer> vouch_answer_;
   std::string diverged_;
   std::unique_ptr<Server> server_;
 };

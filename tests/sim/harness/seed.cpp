@@ -150,7 +150,7 @@ void play(World& world, Random& random, const Hardship& hardship) {
   if (hardship.slow_snapshots > 0us) strand_replicas(world, random);
 
   Nemesis nemesis(world, hardship.rollbacks, hardship.host_changes);
-  if (hardship.vouched_moves) nemesis.add_vouched_moves();
+  if (hardship.copies) nemesis.add_copies();
   if (hardship.clocks) {
     world.oracle().expect_clocks_off(kFurthestUpset);
     rage_at_clocks(world, nemesis);
@@ -159,9 +159,7 @@ void play(World& world, Random& random, const Hardship& hardship) {
   if (upgrader) upgrader->finish();
   world.clients().set_load({});
   world.fabric().widen_all();
-  if (hardship.vouched_moves) {
-    nemesis.see_moves_through();
-  } else if (random.chance(0.5)) {
+  if (random.chance(0.5)) {
     nemesis.spare_a_majority();
   } else {
     world.heal();

@@ -29,8 +29,8 @@ struct Hardship {
   bool recordings =
       false;  // All of the first seconds' datagrams come again, after all have restarted.
   uint8_t from_format = 0;  // With `upgrade`, as older_format.
-  // Files move to new hosts with a vouch. With `host_changes`, the old hosts start again too.
-  bool vouched_moves = false;
+  // Files are copied to new hosts. With `host_changes`, the old hosts start again too.
+  bool copies = false;
 };
 
 // In which an upgrade begins. Unless one is asked for, even seeds take the previous release's.

@@ -228,12 +228,12 @@ std::string World::summary() const {
     text += fmt::format(
         "  r{} {} role {} term {} leader {} ready {} catching_up {} first {} last {} synced {} "
         "commit {} applied {} checkpoint {} members_since {} pool {} owed {} slots {} awaited {:b} "
-        "moved {} left_behind {} proven {}\n",
+        "proven {}\n",
         node->id(), node->running() ? "up" : "down", static_cast<int>(r.role),
         static_cast<uint64_t>(r.term), r.leader, r.ready, r.catching_up, number(r.first),
         number(r.last), number(r.synced), number(r.commit), number(r.applied), number(r.checkpoint),
         number(r.membership.since), r.pool_bytes, r.replies_owed, r.slot_sources.size(), r.awaited,
-        r.moved, r.left_behind, node->proven());
+        node->proven());
   }
   return text;
 }

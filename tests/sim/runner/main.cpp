@@ -29,7 +29,7 @@ struct Options {
   bool upgrade = false;
   uint8_t from_format = 0;
   bool host_changes = false;
-  bool vouched_moves = false;
+  bool copies = false;
   bool spills = false;
   bool recordings = false;
   bool moves = false;
@@ -69,7 +69,7 @@ void work(const Options& options, Totals& totals) {
                           options.spills,
                           options.recordings,
                           options.from_format,
-                          options.vouched_moves};
+                          options.copies};
   for (uint64_t offset = totals.taken++; offset < options.count; offset = totals.taken++) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
@@ -125,7 +125,7 @@ int main(int argc, char** argv) {
   app.add_flag("--rollbacks", options.rollbacks, "Machines are rebooted, and rolled back");
   app.add_flag("--host-changes", options.host_changes, "Volumes return to hosts that they had left")
       ->needs("--rollbacks");
-  app.add_flag("--vouched-moves", options.vouched_moves, "Files go to new hosts, with a vouch");
+  app.add_flag("--copies", options.copies, "Files are copied to new hosts");
   app.add_flag("--upgrade", options.upgrade, "Two releases are mixed, and the format is switched");
   app.add_option("--from-format", options.from_format, "Every seed begins in this one")
       ->check(CLI::Range(unsigned{tessera::kOldestFormat}, unsigned{tessera::kPreviousFormat}))

@@ -101,13 +101,11 @@ class Rollbacks : public Rig {
     restart(all);
     expect_a_loud_stop();
 
-    for (const ReplicaId id : all) cluster->stop({0, id});
-    for (const ReplicaId id : {a, b, c}) {
-      const Ran vouched = run({"vouch", "-g", "0", "-r", std::to_string(id), "--yes"});
-      ASSERT_EQ(vouched.code, 0) << vouched.output;
-    }
-    for (const ReplicaId id : {d, e}) cluster->wipe({0, id});
-    restart(all);
+    const Ran refused = run({"recover", "-g0", "--accept-loss"});
+    EXPECT_TRUE(refused.code == 1 && mentions(refused.output, "--from")) << refused.output;
+    const std::string& chosen = cluster->config().groups[0].names[a];
+    const Ran recovered = run({"recover", "-g0", "--accept-loss", "--from", chosen});
+    ASSERT_EQ(recovered.code, 0) << recovered.output;
     await_ready(all);
     power_cut({a, b});
     result_of<api::Purchased>(call(purchase_of(second_sale, "after the choice")));
@@ -168,14 +166,12 @@ TEST_F(Rollbacks, ThatAPeerRemembersWaitForAWitness) {
 
 TEST_F(Rollbacks, ThatAPeerRemembersGoOnAtTheOperatorsWord) {
   expose_the_rollback();
-  cluster->stop({0, c});
-  std::vector<std::string> vouch{"vouch", "-g0", "-r" + std::to_string(c), "--yes",
-                                 "--stopped=0,1,2,3,4"};
-  EXPECT_TRUE(mentions(run(vouch).output, "--accept-loss"));
-  vouch.emplace_back("--accept-loss");
-  const Ran vouched = run(vouch);
-  ASSERT_EQ(vouched.code, 0) << vouched.output;
-  restart({c});
+  for (const Ran& refused :
+       {run({"vouch", "-g0", "-r" + std::to_string(c), "--yes"}), run({"recover", "-g0"})}) {
+    EXPECT_TRUE(refused.code == 1 && mentions(refused.output, "--accept-loss")) << refused.output;
+  }
+  const Ran recovered = run({"recover", "-g0", "--accept-loss"});
+  ASSERT_EQ(recovered.code, 0) << recovered.output;
   await_ready({a, b, c});
 }
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "system/hosts/site.h"
+#include "tessera/host/storage/mark.h"
 
 namespace tessera::hosts {
 namespace {
@@ -21,10 +22,9 @@ class Firewalls : public Site {
     }
   }
 
-  Ran vouch_for_e(const std::vector<std::string>& flags = {}) {
-    std::vector<std::string> command{"vouch", "-g", "0", "-r", std::to_string(e), "--yes"};
-    command.insert(command.end(), flags.begin(), flags.end());
-    return run_on(machine(e), command);
+  void expect_refusal_on_e(const std::vector<std::string>& command, std::string_view reason) {
+    const Ran refused = run_on(machine(e), command);
+    EXPECT_TRUE(refused.code == 1 && mentions(refused.output, reason)) << refused.output;
   }
 };
 
@@ -101,11 +101,10 @@ TEST_F(Firewalls, AReplicaAtAForwardedAddressSaysWhatItNeeds) {
   expect_a_flawless_load();
 }
 
-TEST_F(Firewalls, VouchRefusesWhenItCannotHearTheGroup) {
+TEST_F(Firewalls, ACopyThatCannotHearTheGroupGetsNoVote) {
   start();
   cluster->stop({0, e});
   raise_firewall(machine(e));
-  EXPECT_TRUE(mentions(vouch_for_e().output, "has a leader"));
   for (const char* verdict : {"drop", "reject"}) {
     for (const ReplicaId id : {a, b, c, d}) {
       on(machine(id),
@@ -113,30 +112,28 @@ TEST_F(Firewalls, VouchRefusesWhenItCannotHearTheGroup) {
                      "input priority 0; ip saddr {} {}; }}; }}'",
                      ip_of(e), verdict));
     }
-    const Ran refused = vouch_for_e({"--stopped", std::to_string(d)});
-    EXPECT_EQ(refused.code, 1);
-    EXPECT_TRUE(mentions(refused.output, "cannot be heard from here")) << refused.output;
+    std::filesystem::remove(
+        storage::mark_file(setup.folder / "marks", {cluster->config().id, 0, e}));
+    restart({e});
+    expect_refusal_on_e({"vouch", "-g0", "-r" + std::to_string(e), "--yes"}, "it has no vote");
+    expect_refusal_on_e({"recover", "-g0", "--accept-loss"}, "new places answer");
+    cluster->stop({0, e});
   }
   for (const ReplicaId id : all) on(machine(id), "nft flush ruleset");
 }
 
-TEST_F(Firewalls, VouchBringsBackAGroupWhoseMarksAreAllLost) {
+TEST_F(Firewalls, RecoverBringsBackAGroupWhoseMarksAreAllLost) {
   start();
   buy_the_seats();
   without_a_majority([&] {
     power_cut(all);
     std::filesystem::remove_all(setup.folder / "marks");
-    EXPECT_EQ(vouch_for_e().code, 1);
-    const Ran vouched = vouch_for_e({"--stopped", fmt::format("{},{}", c, d)});
-    EXPECT_EQ(vouched.code, 0) << vouched.output;
-    // Those that run and have no vote say so themselves.
-    restart({a, b, e});
-    for (const ReplicaId id : {c, d}) {
-      EXPECT_EQ(run_on(machine(id), {"vouch", "-g", "0", "-r", std::to_string(id), "--yes"}).code,
-                0);
-    }
-    restart({c, d});
+    restart({c, d, e});
+    expect_refusal_on_e({"recover", "-g0"}, "--accept-loss");
+    const Ran recovered = run_on(machine(e), {"recover", "-g0", "--accept-loss"});
+    EXPECT_EQ(recovered.code, 0) << recovered.output;
     await_leader_among({c, d, e});
+    restart({a, b});
   });
   expect_the_seats_sold();
 }

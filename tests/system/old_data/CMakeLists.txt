@@ -1,5 +1,5 @@
 find_program(TESSERA_TAR tar REQUIRED)
-# `vacate` deletes the proofs of a cluster, whose ID the other tests of that release share.
+# A recovery writes the proofs of a cluster, whose ID the other tests of that release share.
 tessera_test(old_data USES client cluster json storage ALONE "*/WithoutEndBlock.*" PROPERTIES PROCESSORS 2)
 add_executable(old_data_writer writer/main.cpp)
 target_include_directories(old_data_writer PRIVATE ${PROJECT_SOURCE_DIR}/tests)

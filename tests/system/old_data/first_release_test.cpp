@@ -3,6 +3,8 @@
 
 #include "system/old_data/sample.h"
 #include "tessera/host/config/layout.h"
+#include "tessera/host/storage/mark.h"
+#include "tessera/host/storage/real_disk.h"
 #include "tessera/tools/cluster/ports.h"
 #include "tessera/tools/cluster/replicas.h"
 
@@ -55,9 +57,10 @@ class FirstRelease : public testing::TestWithParam<const char*> {
     config.groups = ports_.lease_groups(1, 1);
     config::save_cluster(config, config_file_);
     // An unpacked mark is a copy, and is not believed.
-    const Ran vouch =
-        run_tessera({"vouch", "--config", config_file_, "--group", "0", "--replica", "0", "--yes"});
-    ASSERT_EQ(vouch.code, 0) << vouch.output;
+    storage::RealDisk disk;
+    const auto identity = value_of(storage::read_identity(disk, folder_ / "g0-r0"));
+    const fs::path mark = storage::mark_file(folder_ / "marks", identity.owner);
+    value_of(storage::Mark::open(disk, mark, life_of(identity))).write_anew(disk, mark);
 
     cluster::Launch launch = cluster::serve_launch(folder_, kReplica);
     launch.program = TESSERA_PROGRAM;

@@ -1,4 +1,6 @@
 // Today's program on the files that each release wrote: five replicas' folders, and a backup.
+#include <fmt/ranges.h>
+
 #include <boost/json/parse.hpp>
 
 #include "host/server/leased_ports.h"
@@ -73,7 +75,7 @@ class OldData : public testing::TestWithParam<const char*> {
     return config::default_data_folder(config::cluster_file_in(folder_), 0, id);
   }
 
-  void start() {
+  void launch() {
     const fs::path file = config::cluster_file_in(folder_);
     admin_ = std::make_unique<admin::Client>(
         config::load_cluster(file),
@@ -85,6 +87,10 @@ class OldData : public testing::TestWithParam<const char*> {
       launch.arguments.insert(launch.arguments.end(), {"--marks", folder_ / "marks"});
       replicas_.push_back(std::make_unique<cluster::Child>(launch));
     }
+  }
+
+  void start() {
+    launch();
     cluster::wait_until_ready(*admin_, folder_, admin_->all_targets(), 60s, [&](Target target) {
       return replicas_[5 * target.group + target.replica]->running();
     });
@@ -310,22 +316,40 @@ TEST_P(OldData, AnotherServiceKeyIsRefusedAndChangesNothing) {
 
 using WithoutEndBlock = OldData;
 
-// Only a replica's mark knows where such a log ends, and the marks stay behind.
-TEST_P(WithoutEndBlock, ALogThatWasCopiedAfterVacateIsTakenWithoutALoss) {
+// Only a replica's mark knows where such a log ends.
+TEST_P(WithoutEndBlock, ALogIsRecoveredWithoutALoss) {
   move_in();
-  const auto run_for_each = [&](const std::vector<std::string>& words) {
-    for (ReplicaId id = 0; id < 5; ++id) {
-      std::vector<std::string> arguments = words;
-      arguments.insert(arguments.end(), {"--config", config::cluster_file_in(folder_), "-g", "0",
-                                         "-r", std::to_string(id), "--marks", folder_ / "marks"});
-      const Ran ran = run_tessera(arguments);
-      EXPECT_EQ(ran.code, 0) << ran.output;
-    }
-  };
-  run_for_each({"vacate"});
-  fs::remove_all(folder_ / "marks");
-  run_for_each({"vouch", "--yes", "--vacated"});
-  start();
+  const fs::path file = config::cluster_file_in(folder_);
+  std::vector<std::unique_ptr<cluster::Child>> lenders;
+  fs::copy(file, scratch_ / "old.toml");
+  for (ReplicaId id = 0; id < 5; ++id) {
+    const fs::path data = scratch_ / config::replica_name(0, id);
+    fs::rename(data_folder(id), data);
+    cluster::Launch launch = cluster::serve_launch(folder_, {0, id});
+    launch.program = TESSERA_PROGRAM;
+    launch.arguments = {"recover",
+                        "--lend",
+                        data,
+                        "-c",
+                        scratch_ / "old.toml",
+                        "--keys",
+                        folder_ / "keys",
+                        "--marks",
+                        scratch_ / "old-marks"};
+    if (id == 0) fs::rename(folder_ / "marks", scratch_ / "old-marks");
+    lenders.push_back(std::make_unique<cluster::Child>(launch));
+  }
+  move_to_leased_ports(folder_, ports_);
+  const std::string places =
+      fmt::to_string(fmt::join(config::load_cluster(file).groups[0].names, ","));
+  launch();
+  Ran ran;
+  EXPECT_TRUE(eventually([&] {  // It refuses until the machines listen.
+    ran = run_tessera(
+        {"recover", "-c", scratch_ / "old.toml", "--keys", folder_ / "keys", "-g", "0", places});
+    return ran.code == 0;
+  })) << ran.output;
+  EXPECT_TRUE(mentions(ran.output, "Nothing was lost")) << ran.output;
   expect_the_same_answers();
 }
 

@@ -63,12 +63,11 @@ def unpack(story: str) -> tuple[Cluster, Facts]:
 
 
 def resume(story: str) -> tuple[Cluster, Facts]:
-    """Its replicas are ready to start. An unpacked mark is a copy, so each needs a vouch."""
+    """Its replicas are ready to start. An unpacked mark is a copy, which would not count."""
     cluster, facts = unpack(story)
     for group, replica in facts["replicas"]:
-        cluster("vouch", "-g", group, "-r", replica, "--data", cluster.data(group, replica),
-                "--marks", cluster.marks(group, replica), "--yes", "--vacated",
-                file=cluster.folder / "listed.toml")
+        scenario.system(scenario.BIN / "adopt_mark", cluster.data(group, replica),
+                        cluster.marks(group, replica))
     return cluster, facts
 
 

@@ -23,4 +23,26 @@ std::string find_sign(Disk& disk, const DirectoryOptions& options, const Identit
   return wire::lines::were_left_behind(stays, own) ? "a copy of it has taken its place" : "";
 }
 
+void refuse_or_tidy(Disk& disk, const DirectoryOptions& options) {
+  constexpr uint8_t kItsNewestFormat = 5;
+  const Path& folder = options.folder;
+  const std::optional<Identity> identity = read_newest_identity(disk, folder);
+  if (!identity || identity->stage != Stage::kLive || identity->pledged > kItsNewestFormat) return;
+  const FoundLog log =
+      has_log(disk, folder)
+          ? read_log(disk, folder / kSegments, life_of(*identity), {}, [](auto...) { return true; })
+          : FoundLog{};
+  if (const std::string sign = find_sign(disk, options, *identity, log); !sign.empty()) {
+    throw Refusal(fmt::format(
+        "{0} is left as it is, because an earlier release was moving this replica: {1}. If its "
+        "group has a leader, start on an empty directory. Otherwise finish the move with that "
+        "release, or run `tessera recover --lend {0}` here, and then `tessera recover`",
+        folder.string(), sign));
+  }
+  for (const Path& note :
+       {folder / "log-end", mark_in_use(disk, options).replace_extension("idle")}) {
+    if (disk.exists(note)) disk.remove(note);
+  }
+}
+
 }  // namespace tessera::storage::half_moved

@@ -6,12 +6,13 @@
 
 namespace tessera::storage::half_moved {
 
-// Only a directory that has pledged less can have been run by 0.4.0.
-constexpr uint8_t kFirstFormatWithout = 6;
-
 // What shows that this machine's replica is in the middle of such a move, or nothing. `log` is the
 // directory's own, and may be empty.
 std::string find_sign(Disk& disk, const DirectoryOptions& options, const Identity& identity,
                       const FoundLog& log);
+
+// For a start. Throws Refusal if there is such a sign. Otherwise it deletes the notes that 0.4.0
+// kept for `vouch`.
+void refuse_or_tidy(Disk& disk, const DirectoryOptions& options);
 
 }  // namespace tessera::storage::half_moved

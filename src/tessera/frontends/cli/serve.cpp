@@ -1,4 +1,4 @@
-// tessera serve, tessera vouch, tessera vacate
+// tessera serve
 #include <fmt/format.h>
 
 #include "tessera/base/last_words.h"
@@ -9,7 +9,7 @@
 #include "tessera/host/config/layout.h"
 #include "tessera/host/os/memory.h"
 #include "tessera/host/os/path.h"
-#include "tessera/host/server/vouch.h"
+#include "tessera/host/server/server.h"
 
 namespace tessera::cli {
 namespace {
@@ -28,11 +28,6 @@ struct ServeFlags {
   bool allow_faults = false;
   bool hold_unsynced_writes = false;
   uint32_t sync_delay_ms = 0;
-  std::vector<size_t> stopped;
-  std::vector<GroupId> stopped_groups;
-  bool accept_loss = false;
-  bool vacated = false;
-  bool yes = false;
 
   void add_replica_to(CLI::App& command) {
     cluster.add_to(command);
@@ -59,7 +54,6 @@ server::Options options_from(const ServeFlags& flags) {
       .cluster = config::load_cluster(flags.cluster.file),
       .cluster_file = fs::absolute(flags.cluster.file),
       .keys = config::load_keys(flags.cluster.key_folder(), config::Holder::kReplica),
-      .original_vacated = flags.vacated,
       .without_vmclock = flags.without_vmclock,
       .allow_faults = flags.allow_faults,
       .hold_unsynced_writes = flags.hold_unsynced_writes,
@@ -84,31 +78,6 @@ server::Options options_from(const ServeFlags& flags) {
   return options;
 }
 
-void vouch(const ServeFlags& flags) {
-  const server::Options options = options_from(flags);
-  if (!flags.yes) {
-    throw std::runtime_error(
-        "if these files are not the replica's newest, confirmed purchases can be lost and their "
-        "seats sold again. If they come from another machine that is still there, run `tessera "
-        "vacate` on that one first; add --yes if you are sure");
-  }
-  server::Stopped stopped{.groups = flags.stopped_groups};
-  for (const size_t id : flags.stopped) {
-    config::name_of(options.cluster, options.group, id);
-    stopped.replicas |= only(id);
-  }
-  const std::optional<Index> highest =
-      server::vouch(options, stopped,
-                    flags.accept_loss ? storage::ShortLog::kAccept : storage::ShortLog::kRefuse);
-  if (!highest) {
-    fmt::print("The group has a leader. Start {}: it will catch up, and no longer wait for all.\n",
-               config::replica_name(options.group, options.replica));
-    return;
-  }
-  fmt::print("{} will vote from its next start. Its log reaches index {}.\n",
-             config::replica_name(options.group, options.replica), number(*highest));
-}
-
 // The defaults suit 4 GiB and more. What the cluster file sets is left alone.
 void fit_to_memory(Settings& settings) {
   for (const auto budget : {&Settings::pool_bytes, &Settings::retained_bytes}) {
@@ -118,34 +87,6 @@ void fit_to_memory(Settings& settings) {
 }
 
 }  // namespace
-
-void add_vouch(CLI::App& app) {
-  const auto flags = std::make_shared<ServeFlags>();
-  CLI::App& command = *app.add_subcommand(
-      "vouch", "Declare that a stopped replica's moved, unused or diverged files are to stand");
-  flags->add_replica_to(command);
-  command.add_flag("--yes", flags->yes, "Confirm that no newer files ever existed");
-  command
-      .add_option("--stopped", flags->stopped,
-                  "Other replicas that you know are not running, as 1,2,4")
-      ->delimiter(',');
-  command.add_flag("--accept-loss", flags->accept_loss,
-                   "Also take files that may lack the last writes, and give up their sales");
-  command
-      .add_option("--stopped-groups", flags->stopped_groups,
-                  "With --accept-loss: other groups that have not run since these files did")
-      ->delimiter(',');
-  command.add_flag("--vacated", flags->vacated,
-                   "For a copy: its old host is vacated or gone for good, so it need not wait "
-                   "until every other replica runs");
-  command.callback([flags] { vouch(*flags); });
-
-  CLI::App& first_step = *app.add_subcommand(
-      "vacate", "Declare that a stopped replica leaves this machine, before vouch on another");
-  flags->add_replica_to(first_step);
-  first_step.callback(
-      [flags] { fmt::print("{}\n", server::vacate(options_from(*flags), !flags->data.empty())); });
-}
 
 void add_serve(CLI::App& app, const admin::Build& build) {
   const auto flags = std::make_shared<ServeFlags>();

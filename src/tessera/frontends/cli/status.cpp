@@ -14,7 +14,6 @@
 #include "tessera/host/admin/rotation.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/os/clock.h"
-#include "tessera/host/server/other_replicas.h"
 
 namespace tessera::cli {
 namespace {
@@ -138,41 +137,34 @@ void warn_of_left_names(std::vector<Row>& rows) {
   }
 }
 
-// What to do if the originals of a move have lost their votes to copies that rejoined, so that
-// those who know of that can elect nobody. Otherwise nothing.
-std::string advice_for_originals(const server::Statuses& group, const Membership& newest,
-                                 Index own_since) {
-  ReplicaSet may_vote = first_replicas(newest.size());
-  std::vector<int> ahead;
-  for (const auto& [id, status] : group) {
-    if (!newest.votes(id, status.incarnation)) may_vote &= ~only(id);
-    if (status.report.membership.since > own_since) ahead.push_back(id);
+// The newest members that a replica of the group has committed, or that its best log has.
+Membership newest_members(GroupId group, const std::vector<Row>& rows) {
+  Membership newest;
+  const replica::Report* best = nullptr;
+  for (const Row& row : rows) {
+    if (row.target.group != group || !row.status.value) continue;
+    const replica::Report& report = row.status.value->report;
+    if (!report.diverged.empty()) continue;
+    if (report.commit >= report.membership.since && report.membership.since > newest.since)
+      newest = report.membership;
+    if (best == nullptr ||
+        Reach(report.last_term, report.last) > Reach(best->last_term, best->last))
+      best = &report;
   }
-  if (newest.is_quorum(may_vote)) return {};
-  return fmt::format(
-      ". No leader can come without the copies that took over, so start those. If they are lost, "
-      "stop replica {}, move their data directories away, and start them empty. That loses all "
-      "that was sold since the move",
-      fmt::join(ahead, " and "));
+  return best != nullptr && best->membership.since > newest.since ? best->membership : newest;
 }
 
 // An earlier incarnation never gets the entry that withdrew its vote, so it reports itself a voter.
 void warn_of_withdrawn_votes(std::vector<Row>& rows) {
-  std::map<GroupId, server::Statuses> groups;
-  for (const Row& row : rows) {
-    if (row.status.value) groups[row.target.group][row.target.replica] = *row.status.value;
-  }
   for (Row& row : rows) {
     if (!row.status.value || row.ready()) continue;
     const admin::Status& status = *row.status.value;
     const Membership& own = status.report.membership;
-    const server::Statuses& group = groups[row.target.group];
-    const Membership newest = server::newest_members(group);
+    const Membership newest = newest_members(row.target.group, rows);
     if (newest.since > own.since && own.votes(row.target.replica, status.incarnation) &&
         !newest.votes(row.target.replica, status.incarnation)) {
       row.warnings.push_back(
-          "the group has withdrawn its vote, so it counts in no majority until a leader admits it" +
-          (status.report.moved ? advice_for_originals(group, newest, own.since) : ""));
+          "the group has withdrawn its vote, so it counts in no majority until a leader admits it");
     }
   }
 }

@@ -230,9 +230,16 @@ struct NoteBackup {
   UnixMs time = 0;
 };
 
+// See Replica::vouch. The word is for one run, since the machine may be restored before the next.
+struct Vouch {
+  using Growable = void;
+  using Answer = VouchAnswer;
+  Run run;
+};
+
 // A new request goes on the end, and gets a handler in server/operator_handler.h.
-using Request =
-    std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults, OpenBackup,
-                 ReadBackup, CloseBackup, CheckState, Dismiss, DeleteFiles, Pledge, NoteBackup>;
+using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults,
+                             OpenBackup, ReadBackup, CloseBackup, CheckState, Dismiss, DeleteFiles,
+                             Pledge, NoteBackup, Vouch>;
 
 }  // namespace tessera::admin

@@ -30,38 +30,15 @@ std::string describe_wait(GroupId group, ReplicaId replica, const replica::Repor
   for (ReplicaId id = 0; id < kMaxReplicas; ++id) {
     if (contains(report.awaited, id)) ids.push_back(id);
   }
-  if (report.left_behind) {
-    return fmt::format(
-        "it waits for replica {}: its files were left behind by a move, and another copy has run "
-        "since. It rejoins once the others have a leader. If they cannot have one, stop it, and "
-        "start that copy or move it here. If that copy is lost or bad, vacate it, stop the group, "
-        "run `tessera vouch --group {} --replica {} --yes` on this host and as its user, and start "
-        "all the replicas. That may take --accept-loss, and loses what only the copies had",
-        fmt::join(ids, " or "), group, replica);
-  }
-  // It may vote only once all the others know of the move.
-  if (report.moved && report.readiness == Readiness::kMayVote) {
-    return fmt::format(
-        "it waits for replica {}, whose log may have sales that its own lacks. Start them. If they "
-        "are gone for good, stop it, run `tessera vouch --group {} --replica {} --yes --vacated` "
-        "on its host and as its user, and start it. That loses what only they had",
-        fmt::join(ids, " and "), group, replica);
-  }
-  if (report.moved) {
-    return fmt::format(
-        "it waits for replica {}: it is a copy, and every other replica must learn that the "
-        "original no longer counts. Start them, with the new cluster file. Or, if its old host is "
-        "vacated or gone for good, and no other copy has run since this one stopped, stop it, run "
-        "`tessera vouch --group {} --replica {} --yes --vacated` on its host and as its user, and "
-        "start it",
-        fmt::join(ids, " and "), group, replica);
+  if (report.moved || report.left_behind) {
+    return fmt::format("it waits for replica {}, in a move that only its own release can finish",
+                       fmt::join(ids, " and "));
   }
   return fmt::format(
       "it waits for replica {}: it cannot prove that its disk is its newest, as after a reboot, so "
       "it counts in no majority until it has heard most of the others. If they are gone for good, "
-      "stop it, run `tessera vouch --group {} --replica {} --yes` on its host and as its user, and "
-      "start it. If "
-      "this machine was restored, that loses what only they had",
+      "and this machine has only rebooted, run `tessera vouch --group {} --replica {} --yes`. If "
+      "it was restored, use `tessera recover`",
       fmt::join(ids, " or "), group, replica);
 }
 

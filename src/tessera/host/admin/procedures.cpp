@@ -38,6 +38,23 @@ std::string ask(Client& client, Target leader, const R& request) {
                       : fmt::format("replica {}: {}", leader.replica, answer.error);
 }
 
+const char* explain(VouchAnswer refusal) {
+  switch (refusal) {
+    case VouchAnswer::kNoVote:
+      return "it has no vote: its files were lost, copied or replaced. It rejoins once the others "
+             "have a leader. If they cannot have one, use `tessera recover`";
+    case VouchAnswer::kShort:
+      return "a peer has shown that its disk is an old one, so its machine did more than reboot. "
+             "Start the replicas that it waits for. If they are gone for good, `tessera recover "
+             "--accept-loss` gives up what only they had";
+    case VouchAnswer::kDiverged:
+      return "it has diverged. Start it on an empty directory, or choose a history with `tessera "
+             "recover`";
+    default:
+      return "it waits for no witness. `tessera status` says what it lacks";
+  }
+}
+
 }  // namespace
 
 Target hand_over(Client& client, GroupId group, ReplicaId to, Duration timeout) {
@@ -67,6 +84,31 @@ void replace(Client& client, Target place, const std::string& name, Duration tim
                                : ask(client, leader, Replace{place.replica, name});
     return false;
   });
+}
+
+bool vouch(Client& client, Target target) {
+  // By then a replica says whom it waits for.
+  constexpr int kElectionTimeouts = 8;
+  constexpr uint8_t kFirstFormatWithVouch = 6;
+  const auto refusal = [target](std::string_view why) {
+    return std::runtime_error(
+        fmt::format("replica {} of group {}: {}", target.replica, target.group, why));
+  };
+  const Answered<Status> status = client.call(target, GetStatus{}, 5 * Client::kDefaultTimeout);
+  if (!status.value) throw refusal(status.error + ". It must run while you vouch for it");
+  if (status.value->report.newest_format < kFirstFormatWithVouch)
+    throw refusal("it runs an earlier release. Upgrade it, or use that release's `vouch`");
+  const Instant deadline =
+      net::now() + kElectionTimeouts * client.cluster().settings.election_timeout;
+  for (;; std::this_thread::sleep_for(kPause)) {
+    const bool last_time = net::now() >= deadline;
+    const auto answer = client.call(target, Vouch{status.value->run}, 5 * Client::kDefaultTimeout);
+    if (!answer.value) throw refusal(answer.error);
+    if (*answer.value == VouchAnswer::kTaken) return true;
+    if (*answer.value == VouchAnswer::kNeedless) return false;
+    if (last_time || *answer.value != VouchAnswer::kNotWaiting)
+      throw refusal(explain(*answer.value));
+  }
 }
 
 uint8_t format_of(Client& client, GroupId group, Duration timeout) {

@@ -12,6 +12,10 @@ Target hand_over(Client& client, GroupId group, ReplicaId to, Duration timeout);
 // Returns once the group has committed that `place` is now at `name`.
 void replace(Client& client, Target place, const std::string& name, Duration timeout);
 
+// Tells a running replica that its machine has only rebooted. Returns false if it has a proof
+// anyway, and throws std::runtime_error with the next step if it refuses.
+bool vouch(Client& client, Target target);
+
 // The format that the group's leader has committed.
 uint8_t format_of(Client& client, GroupId group, Duration timeout);
 

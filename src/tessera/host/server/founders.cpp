@@ -136,8 +136,9 @@ class RollCall {
     for (size_t id = 0; id < calls_.size(); ++id) {
       if (!contains(unheard_ & rejoining_, id)) continue;
       spdlog::warn(
-          "{} is rejoining, and cannot say whether the group is new. Run `tessera vouch` for a "
-          "majority: those with the group's data, or unused ones if it has never run",
+          "{} is rejoining, and cannot say whether the group is new. If the group has sold, "
+          "start the replicas that have its data, or use `tessera recover`. If it has never run, "
+          "found it anew",
           whereabouts_.name_of(id));
     }
     for (const std::string& problem : whereabouts_.unresolved(founding_membership(calls_.size()))) {

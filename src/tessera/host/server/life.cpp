@@ -198,7 +198,7 @@ Instant Life::turn(bool data_ready, bool control_ready) {
 }
 
 // What a peer remembers of this replica is in that peer's log. Where two histories have met, the
-// operator chooses whether that log stands, so it is no reason to refuse a vouch for these files.
+// operator chooses whether that log stands, so it is no reason to doubt these files.
 void Life::record_divergence(const std::string& reason) {
   host_.directory.record_divergence(reason);
   if (replica::Agreement::split_in(reason)) host_.directory.forget_lack();
@@ -254,10 +254,7 @@ void Life::note(std::string_view event) { spdlog::info("{}", event); }
 void Life::proof_changed(Proof proof) {
   host_.directory.set_proof(proof);
   if (proof != Proof::kNewest) return;
-  machine_.in_background([this] {
-    host_.directory.forget_lack();
-    host_.directory.forget_move();
-  });
+  machine_.in_background([this] { host_.directory.forget_lack(); });
 }
 
 // It takes no part for now, so it may wait for the disk.

@@ -7,8 +7,6 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "tessera/host/config/text_file.h"
 #include "tessera/host/os/mounts.h"
 #include "tessera/host/os/path.h"
@@ -90,11 +88,6 @@ std::optional<fs::path> state_folder(const fs::path& data) {
   return best_marks_folder(data, candidates);
 }
 
-fs::path note_in_memory(const storage::Owner& owner) {
-  return storage::memory_file(owner).replace_filename(
-      "marks-of-" + storage::mark_file({}, owner).stem().string());
-}
-
 // What lies beside a container's only volume ends with the container. A mark on the data's volume
 // leaves it to the proof to expose a rollback of that volume.
 fs::path folder_near(const fs::path& data) {
@@ -142,9 +135,7 @@ storage::DirectoryOptions directory_options(const Options& options) {
                                    .owner = {options.cluster.id, options.group, options.replica},
                                    .log_bytes = options.cluster.settings.log_bytes,
                                    .random = [] { return config::random_uid().low; },
-                                   .original_vacated = options.original_vacated,
-                                   .group_size = options.group_size(),
-                                   .open_note = storage::open_note};
+                                   .group_size = options.group_size()};
   std::optional<fs::path> in_use = recorded_folder(data);
   if (in_use && is_left_behind(storage::mark_file(*in_use, chosen.owner))) in_use.reset();
   if (!options.marks_folder.empty()) {
@@ -164,22 +155,9 @@ std::shared_ptr<storage::Memory> memory_if_any(const Options& options) {
   try {
     return storage::open_memory({options.cluster.id, options.group, options.replica});
   } catch (const storage::Refusal& reason) {
-    spdlog::warn("{}. So every start is like one after a reboot, and no vouch ends its wait",
-                 reason.what());
+    spdlog::warn("{}. So every start is like one after a reboot", reason.what());
     return nullptr;
   }
-}
-
-void note_folders(const storage::DirectoryOptions& in_use) {
-  if (!in_use.memory) return;
-  std::ofstream(note_in_memory(in_use.owner)) << in_use.marks_folder << ' ' << in_use.folder;
-}
-
-NotedFolders noted_folders(const storage::Owner& owner) {
-  fs::path marks;
-  fs::path data;
-  if (std::ifstream(note_in_memory(owner)) >> marks >> data) return {marks, data};
-  return {};
 }
 
 std::optional<std::string> why_the_proof_will_not_last(const Options& options) {
@@ -187,9 +165,8 @@ std::optional<std::string> why_the_proof_will_not_last(const Options& options) {
       storage::memory_file({options.cluster.id, options.group, options.replica}).parent_path();
   if (!os::ends_with_this_process(folder)) return std::nullopt;
   return fmt::format(
-      "its /dev/shm ends with this container, so every start is like one after a reboot, and no "
-      "vouch can end its wait. Mount a folder of the host's /dev/shm at {}, both for `serve` and "
-      "for `vouch`",
+      "its /dev/shm ends with this container, so every start is like one after a reboot. Mount "
+      "a folder of the host's /dev/shm at {}",
       folder.string());
 }
 

@@ -33,13 +33,4 @@ std::optional<std::filesystem::path> best_marks_folder(
     const std::filesystem::path& data, const std::vector<std::filesystem::path>& candidates,
     const std::function<Volume(const std::filesystem::path&)>& find_volume = volume_of);
 
-// Until a reboot, the machine's memory says where a replica last kept its mark and its data, so
-// that `vacate` needs no --data. If that cannot be written, `vacate` asks for it.
-struct NotedFolders {
-  std::optional<std::filesystem::path> marks;
-  std::optional<std::filesystem::path> data;
-};
-void note_folders(const storage::DirectoryOptions& in_use);
-NotedFolders noted_folders(const storage::Owner& owner);
-
 }  // namespace tessera::server

@@ -213,6 +213,11 @@ void OperatorHandler::handle(const admin::Pledge& request, const Respond<admin::
   respond({.value = admin::Done{}});
 }
 
+void OperatorHandler::handle(const admin::Vouch& request, const Respond<admin::Vouch>& respond) {
+  if (request.run != link_.run()) return respond({.error = "it has restarted meanwhile"});
+  respond({.value = replica_.vouch()});
+}
+
 void OperatorHandler::handle(const admin::NoteBackup& request,
                              const Respond<admin::NoteBackup>& respond) {
   machine_.in_background(std::bind_front(note_backup, host_.options.data_folder, request.time));

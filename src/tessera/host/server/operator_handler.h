@@ -43,6 +43,7 @@ class OperatorHandler {
   void handle(const admin::Dismiss& request, const Respond<admin::Dismiss>& respond) const;
   void handle(const admin::DeleteFiles& request, const Respond<admin::DeleteFiles>& respond);
   void handle(const admin::Pledge& request, const Respond<admin::Pledge>& respond);
+  void handle(const admin::Vouch& request, const Respond<admin::Vouch>& respond);
   void handle(const admin::NoteBackup& request, const Respond<admin::NoteBackup>& respond);
 
   const Host& host_;

@@ -29,26 +29,6 @@ std::optional<CheckpointMeta> checkpoint_in(const storage::Path& state) {
 
 namespace {
 
-// Returns why `step` calls for a rejoin, or nothing.
-template <class Step>
-std::string damage_met_by(Step step) {
-  try {
-    step();
-    return {};
-  } catch (const state::Damaged& damage) {
-    return damage.what();
-  } catch (const MustRejoin& reason) {
-    return reason.what();
-  }
-}
-
-std::optional<Membership> members_in_checkpoint(const storage::Path& state) {
-  std::optional<CheckpointMeta> checkpoint;
-  const std::string damage = damage_met_by([&] { checkpoint = checkpoint_in(state); });
-  if (!damage.empty()) throw storage::Refusal(damage);
-  return checkpoint ? std::optional(checkpoint->membership) : std::nullopt;
-}
-
 std::optional<Membership> members_in_record(RecordKind kind, Index index, ByteView record) {
   if (kind == RecordKind::kRestart) {
     const auto point = decode_meta(record);
@@ -150,29 +130,6 @@ Loaded load_files(const storage::Path& state, const storage::LogSource& read_log
                       log_read_s, verified_s, loaded_s)};
 }
 
-UnixMs last_time_of(replica::Recovery& recovery) {
-  if (recovery.entries().empty()) return recovery.start().time;
-  ByteView record = recovery.entries().back();
-  return wire::take_checked_entry(record).value().entry.time;
-}
-
-std::string try_start(const Options& options, const CheckEnd& check_end, const storage::Path& state,
-                      const storage::LogSource& read_log) {
-  // An empty state that stayed behind would be in the way of a new copy, and pass a second try.
-  const bool has_state = state::count_states(state) > 0;
-  const storage::Path stand_in = storage::Path(state) += ".trial";
-  // It may be the only copy that is left, so all of it is read.
-  UnixMs last_time = 0;
-  std::string problem = damage_met_by([&] {
-    Loaded loaded = load_files(has_state ? state : stand_in, read_log, options,
-                               {.verified_first_bytes = UINT64_MAX});
-    last_time = last_time_of(loaded.recovery);
-  });
-  std::filesystem::remove_all(stand_in);
-  if (problem.empty()) check_end(last_time);
-  return problem;
-}
-
 state::RocksOptions rocks_options(const Options& options) {
   return {.hold_unsynced_writes = options.hold_unsynced_writes, .of_a_replica = true};
 }
@@ -211,19 +168,6 @@ Term founding_term(const Options& options) {
   require_restored_state(options);
   const auto checkpoint = checkpoint_in(storage::state_folder_of(options.data_folder));
   return checkpoint ? checkpoint->term : Term{};
-}
-
-storage::VoterReaders voter_readers(const Options& options, const CheckEnd& check_end) {
-  const auto voter = [place = options.replica](
-                         const std::optional<Membership>& all) -> std::optional<storage::Voter> {
-    if (!all || place >= all->size()) return std::nullopt;
-    return storage::Voter{all->since, all->members[place].incarnation};
-  };
-  return {[voter](const storage::Path& state) { return voter(members_in_checkpoint(state)); },
-          [voter](RecordKind kind, Index index, ByteView record) {
-            return voter(members_in_record(kind, index, record));
-          },
-          std::bind_front(try_start, std::cref(options), check_end)};
 }
 
 Recovered recover(storage::DataDirectory& directory, const Options& options) {

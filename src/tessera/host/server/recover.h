@@ -39,11 +39,6 @@ void require_restored_state(const Options& options);
 // The term that a founder starts in: 0, or its backup's. Throws as recover does.
 Term founding_term(const Options& options);
 
-// For storage::vouch. They keep a reference to `options`. If the files are sound, `check_end` gets
-// the log time of their last entry, and may throw to refuse them.
-using CheckEnd = std::function<void(UnixMs)>;
-storage::VoterReaders voter_readers(const Options& options, const CheckEnd& check_end);
-
 // Empty if that state has none. It verifies only what it reads, and throws as recover does.
 std::optional<CheckpointMeta> checkpoint_in(const storage::Path& state);
 

@@ -16,8 +16,8 @@
 #include "tessera/host/server/life.h"
 #include "tessera/host/server/logging.h"
 #include "tessera/host/server/marks_folder.h"
-#include "tessera/host/server/other_replicas.h"
 #include "tessera/host/server/settle.h"
+#include "tessera/host/server/size_check.h"
 #include "tessera/tickets/service/key_check.h"
 
 namespace tessera::server {
@@ -102,7 +102,6 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   if (proof_problem) spdlog::warn("{}", *proof_problem);
   storage::DataDirectory directory(disk, wanted);
   record_marks_folder(options.data_folder, wanted.marks_folder);
-  note_folders(wanted);
   spdlog::info("its mark is in {}", wanted.marks_folder.string());
   Host host{options, whereabouts, disk, directory, board, stop_fd, generation};
   host.keeps_no_proof =

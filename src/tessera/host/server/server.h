@@ -22,8 +22,7 @@ struct Options {
   uint16_t port = 0;
   std::optional<Address> http;  // For metrics and health.
   admin::Build build;
-  bool original_vacated = false;  // As in storage::DirectoryOptions.
-  bool without_vmclock = false;   // It may run though it cannot read that device.
+  bool without_vmclock = false;  // It may run though it cannot read that device.
   bool allow_faults = false;
   bool hold_unsynced_writes = false;  // Makes a kill lose what a power cut could.
   Duration sync_delay{};              // An injected fault that is there from the start.

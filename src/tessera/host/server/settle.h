@@ -4,7 +4,7 @@
 
 namespace tessera::server {
 
-// The first step of a start or a vouch. Throws storage::Refusal, having changed nothing, if the
+// The first step of a start. Throws storage::Refusal, having changed nothing, if the
 // data directory does not fit. Then it makes the files durable: they may be a fresh copy.
 void settle_files(const Options& options);
 

@@ -5,6 +5,10 @@
 
 namespace tessera::server {
 
+// For a directory that has no record of its group's size. Throws storage::Refusal if a voter that
+// answers promptly has another size than the cluster file. Returns whether any voter has answered.
+bool check_size_with_the_others(const Options& options);
+
 // For a replica that has only the cluster file's word for its group's size. It asks the others
 // until a voter answers, and has the mailbox throw storage::Refusal if that one has another size.
 class SizeCheck {

@@ -2,15 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "tessera/compat/storage/half_moved.h"
 #include "tessera/host/os/path.h"
 #include "tessera/host/storage/directory_parts.h"
 #include "tessera/host/storage/end_block.h"
 #include "tessera/host/storage/files.h"
-#include "tessera/host/storage/idle_note.h"
 #include "tessera/host/storage/log_parts.h"
 #include "tessera/host/storage/log_survey.h"
-#include "tessera/host/storage/vacate.h"
-#include "tessera/replication/wire/stay.h"
 
 namespace tessera::storage {
 namespace {
@@ -25,14 +23,6 @@ FoundLog read_unmarked(Disk& disk, const Path& segments, const Identity& identit
                     ? describe_missing_end(log)
                     : find_sign_of_more(disk, segments, life, log);
   return log;
-}
-
-std::string find_lack(Disk& disk, const Path& folder, const Identity& identity, const Mark& mark) {
-  if (mark.end().frame == 0) return {};
-  if (!disk.exists(folder / kSegments)) return "the log's segments are missing";
-  const RecordVisitor ignore = [](auto...) { return true; };
-  return read_log(disk, folder / kSegments, life_of(identity), mark.end(), ignore, mark.carried())
-      .problem;
 }
 
 }  // namespace
@@ -116,7 +106,7 @@ DataDirectory::DataDirectory(Disk& disk, DirectoryOptions options)
   lock_ = take_lock(disk_, options_.folder);
   check_fit(disk_, options_);
   mark_lock_ = lock_mark(disk_, options_);
-  refuse_if_vacated(disk_, options_);
+  half_moved::refuse_or_tidy(disk_, options_);
   if (has_log(disk_, options_.folder) && read_identity(disk_, options_.folder)) {
     free_surplus_files(disk_, options_.folder / kSegments,
                        {options_.log_bytes, disk_.block_bytes()});
@@ -137,7 +127,7 @@ DataDirectory::DataDirectory(Disk& disk, DirectoryOptions options)
 std::string DataDirectory::find_reason_to_rejoin() {
   const auto identity = read_newest_identity(disk_, options_.folder);
   if (!identity) {
-    // The files are then set aside under their own name, so that a vouch can bring them back.
+    // The files are then set aside under their own name, so that a recovery can read them.
     const auto spare = read_spare_identity(disk_, options_.folder);
     identity_ = spare.value_or(identity_);
     if (disk_.exists(identity_file(options_.folder))) return "the identity file is damaged";
@@ -146,7 +136,7 @@ std::string DataDirectory::find_reason_to_rejoin() {
   identity_ = *identity;
   if (identity_.stage == Stage::kClearing) {
     finish_clearing(disk_, options_.folder, identity_.incarnation);
-    return "an earlier rejoin or vouch was cut short";
+    return "an earlier rejoin was cut short";
   }
   std::string reason = take_over_mark();
   if (reason.empty() && identity_.unused() && options_.find_history) {
@@ -171,20 +161,35 @@ std::string DataDirectory::take_over_mark() {
   if (mark->is_copy()) {
     return fmt::format("the mark {} is a copy, so it may be as old as the data", file.string());
   }
-  if (file != home) {
-    // An old copy of the directory leaves the mark to the original.
-    if (std::string lack = find_lack(disk_, options_.folder, identity_, *mark); !lack.empty()) {
-      record_lack(lack);
-      return lack;
-    }
-    make_folders(disk_, options_.marks_folder);
-    if (has_move_record(disk_, options_, identity_.incarnation)) record_move();
-    mark->write_anew(disk_, home);
-    lock_new_mark();
-    disk_.remove(idle_note_beside(file));
-    disk_.remove(file);
-    disk_.sync_folder(file.parent_path());
+  return file == home ? "" : move_mark(*mark, file, home);
+}
+
+// Returns why the log does not fit the mark, which then stays for the directory that does.
+std::string DataDirectory::move_mark(const Mark& mark, const Path& from, const Path& to) {
+  const Path segments = options_.folder / kSegments;
+  const Checksum life = life_of(identity_);
+  FoundLog log;
+  if (disk_.exists(segments)) {
+    log = read_log(disk_, segments, life, mark);
+  } else if (mark.end().frame > 0) {
+    log.problem = "the log's segments are missing";
   }
+  if (std::string misfit = mark.find_misfit(log); !misfit.empty()) {
+    record_lack(misfit);
+    return misfit;
+  }
+  make_folders(disk_, options_.marks_folder);
+  if (log.end.frame > mark.end().frame) {
+    // The new file would take the writes past its end for those of another machine.
+    const SegmentWriter synced(disk_, segments, {options_.log_bytes, disk_.block_bytes()}, log,
+                               life);
+    Mark::reset(disk_, to, life, log.end);
+  } else {
+    mark.write_anew(disk_, to);
+  }
+  lock_new_mark();
+  disk_.remove(from);
+  disk_.sync_folder(from.parent_path());
   return {};
 }
 
@@ -211,7 +216,7 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
   if (!mark) return {.problem = "the mark is missing or damaged"};
   if (!disk_.exists(folder)) return {.problem = "the log's segments are missing"};
   const FoundLog found = read_log(disk_, folder, life, mark->end(), visit, mark->carried());
-  if (!found.problem.empty()) return {.problem = found.problem};
+  if (std::string misfit = mark->find_misfit(found); !misfit.empty()) return {.problem = misfit};
 
   // The replica may act on all that it found, so the mark must cover it.
   const Layout layout(options_.log_bytes, disk_.block_bytes());
@@ -224,9 +229,7 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
   for (const FramePlace& torn : found.torn) writer.erase(torn);
   writer.record_end(found);
   writer.lay_out();
-  writer.begin(mark->make_salt(random),
-               options_.open_note ? options_.open_note(options_.folder / kEndNote) : nullptr,
-               open_idle_note(disk_, options_, found.end));
+  writer.begin(mark->make_salt(random));
   const Progress start = writer.written();
   return {.parts = std::make_shared<LogParts>(
               LogParts{{layout, found}, std::move(writer), std::move(*mark), start, start}),
@@ -234,17 +237,10 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
           .proof = proof};
 }
 
-// This machine's memory says nothing of files that have run on another. The mark is about to move
-// on, so the move is recorded first.
 Proof DataDirectory::find_proof(Mark& mark, const FoundLog& found) {
   const bool bypassed = mark.was_bypassed(found);
   const Proof proof = mark.lead(proof_, bypassed ? std::optional(Proof::kNone) : std::nullopt);
-  if (mark.has_foreign_writes(found)) record_move();
-  if (proof == Proof::kNewest) forget_move();  // It was killed just as it had caught up.
-  if (!has_move_record(disk_, options_, identity_.incarnation)) return proof;
-  // Before the pledge, a vouch for moved files leaves the proof that earlier releases know.
-  if (proof == Proof::kVouched && identity_.pledged < wire::kStaysFormat) return Proof::kMoved;
-  return proof == Proof::kNone ? Proof::kMovedWithoutVouch : proof;
+  return proof == Proof::kNone && disk_.exists(options_.folder / kLack) ? Proof::kShort : proof;
 }
 
 void DataDirectory::pledge(uint8_t format) {
@@ -270,19 +266,12 @@ void DataDirectory::forget_lack() {
   disk_.sync_folder(options_.folder);
 }
 
-void DataDirectory::record_move() { write_move_record(disk_, options_, identity_.incarnation); }
-
-void DataDirectory::forget_move() { remove_move_record(disk_, options_, identity_.incarnation); }
-
 void DataDirectory::rejoin(std::string reason) {
   lock_->check();
-  if (!options_.may_rejoin) {
-    throw Refusal(fmt::format("{} cannot vote: {}", options_.folder.string(), reason));
-  }
   if (divergence_) {
     throw Refusal(fmt::format(
         "{} is left as it is, because this replica has diverged ({}). It also cannot run on those "
-        "files: {}. Vouch for them, or start it on an empty directory",
+        "files: {}. Use `tessera recover`, or start it on an empty directory",
         options_.folder.string(), *divergence_, reason));
   }
   rejoin_reason_ = std::move(reason);
@@ -294,9 +283,8 @@ void DataDirectory::erase() {
   lock_->check();
   // First, so that whatever is left if this is cut short has no vote.
   disk_.remove(mark_file(options_.marks_folder, identity_.owner));
-  disk_.remove(idle_note_beside(mark_file(options_.marks_folder, identity_.owner)));
   disk_.sync_folder(options_.marks_folder);
-  for (const char* name : {kSegments, kState, kEndNote}) disk_.remove(options_.folder / name);
+  for (const char* name : {kSegments, kState}) disk_.remove(options_.folder / name);
   disk_.sync_folder(options_.folder);
 }
 

@@ -50,14 +50,8 @@ struct DirectoryOptions {
   std::function<std::string()> find_history;
   // Where the proof is kept. Without it no start has one.
   std::shared_ptr<Memory> memory;
-  // If not, whatever would rejoin throws Refusal, and leaves the files and the mark as they are.
-  bool may_rejoin = true;
-  // For a vouch: the operator's word that no original of these files can start again.
-  bool original_vacated = false;
   // As the cluster file has it, or zero to take any.
   size_t group_size = 0;
-  // Opens or makes a small file that is written without syncs. Without it the end is not noted.
-  std::function<std::shared_ptr<Memory>(const Path&)> open_note;
 };
 
 // Makes the directory of a founding replica: one small file. Only a new cluster may do this.
@@ -74,42 +68,14 @@ std::unique_ptr<Lock> take_lock(Disk& disk, const Path& path);
 void check_group_size(size_t stored, size_t in_cluster_file);
 // Whether a replica has run in that data directory, as far as laying out its log.
 bool has_log(Disk& disk, const Path& folder);
-// The files and folders of a data directory that a start or a vouch relies on, if they exist.
+// The files and folders of a data directory that a start relies on, if they exist.
 std::vector<Path> parts_of(const Path& folder);
 
 // Where a directory keeps the service's files. The service creates that folder.
 Path state_folder_of(const Path& folder);
 
-// Which incarnation votes in this replica's place, from an entry on.
-struct Voter {
-  Index since{};
-  Incarnation incarnation = Incarnation::kFounder;
-};
-
 // Streams a log's records, and returns what is wrong with it, or nothing.
 using LogSource = std::function<std::string(const RecordVisitor&)>;
-
-// What storage cannot read by itself.
-struct VoterReaders {
-  // These two return nothing if what they read does not say. The first throws Refusal for damage.
-  std::function<std::optional<Voter>(const Path& state_folder)> checkpoint;
-  std::function<std::optional<Voter>(RecordKind, Index, ByteView)> record;
-  // Why a start on this state and log would rejoin, or nothing.
-  std::function<std::string(const Path& state_folder, const LogSource&)> try_start;
-  // What the newest members say that any other replica reports.
-  Voter by_peers;
-};
-
-// What to do with a log that is sound as far as it goes, but may lack its last writes.
-enum class ShortLog : uint8_t { kRefuse, kAccept };
-
-// Takes the operator's word that a stopped replica's files are its newest: a founder need not hear
-// the others, and any other gets a new mark. Files that were set aside come back if the vote is
-// still theirs, and a divergence is forgotten. Returns the highest index in the log. Throws Refusal
-// if there is no such directory, no files in it have the vote, or they are damaged or incomplete.
-// If it is cut short, call it again.
-Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers,
-            ShortLog short_log = ShortLog::kRefuse);
 
 // Reads the log of a replica that is not running, and changes nothing. Without its mark, a torn
 // tail counts as a problem too. Throws Refusal unless `folder` is an idle data directory, or one of
@@ -122,8 +88,8 @@ class DataDirectory {
  public:
   // Creates the folders if need be and takes the lock. Rejoins at once if the directory is empty,
   // or its identity or mark is damaged, missing, a copy or from another life. Throws Refusal,
-  // having changed nothing, if it or its mark is in use, it is in a newer format, or check_fit
-  // fails.
+  // having changed nothing, if it or its mark is in use, it is in a newer format, an earlier
+  // release has left it in the middle of a move, or check_fit fails.
   DataDirectory(Disk& disk, DirectoryOptions options);
 
   [[nodiscard]] Incarnation incarnation() const { return identity_.incarnation; }
@@ -137,18 +103,15 @@ class DataDirectory {
 
   // Why the replica stopped for good, in this run or an earlier one.
   [[nodiscard]] const std::optional<std::string>& divergence() const { return divergence_; }
-  // Lasts until a vouch. These files may hold the only copy of some orders, so from now on
+  // Lasts until a recovery. These files may hold the only copy of some orders, so from now on
   // whatever would rejoin throws Refusal instead. It may run beside an open log.
   void record_divergence(std::string reason);
 
-  // The group has shown these files to lack what the replica once acknowledged, so a vouch for them
-  // must accept a loss, also after they are set aside. It may run beside an open log.
+  // The group has shown these files to be old ones, so neither a vouch nor a fence counts for them.
+  // It may run beside an open log.
   void record_lack(std::string_view reason);
   // It has caught up since. Any thread may call it.
   void forget_lack();
-
-  // It has caught up since any move. Any thread may call it.
-  void forget_move();
 
   // Streams the records, oldest first, makes them durable, and lays out missing segments. If there
   // is a problem, forget the records and rejoin. No earlier log may still be open.
@@ -175,7 +138,7 @@ class DataDirectory {
  private:
   std::string find_reason_to_rejoin();
   std::string take_over_mark();
-  void record_move();
+  std::string move_mark(const Mark& mark, const Path& from, const Path& to);
   Proof find_proof(Mark& mark, const FoundLog& found);
   void begin_life();
   void lock_new_mark();

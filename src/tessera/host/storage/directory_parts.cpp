@@ -6,7 +6,6 @@
 #include <charconv>
 
 #include "tessera/host/os/path.h"
-#include "tessera/host/storage/end_block.h"
 #include "tessera/host/storage/files.h"
 #include "tessera/host/storage/mark.h"
 
@@ -97,11 +96,6 @@ Identity set_aside(Disk& disk, const DirectoryOptions& options, const Identity& 
     const Path aside =
         options.folder / kSetAside / (hex(identity.incarnation) + "-before-" + hex(successor));
     make_folders(disk, aside);
-    // It may be all that shows these files to be old, and the next life takes its place.
-    const Path home = mark_file(options.marks_folder, identity.owner);
-    if (const auto mark = Mark::open(disk, home, life_of(identity))) {
-      mark->write_anew(disk, aside / kKeptMark);
-    }
   }
   const Identity clearing{options.owner, successor, Stage::kClearing, identity.pledged,
                           identity.group_size};
@@ -120,12 +114,6 @@ void finish_clearing(Disk& disk, const Path& folder, Incarnation successor) {
     if (name != kLack && disk.exists(aside / name) && !has_files(disk, folder / name)) continue;
     make_folders(disk, aside);
     disk.rename(folder / name, aside / name);
-    disk.sync_folder(aside);
-  }
-  // It may be all that shows those segments to be short, and the next life would write over it.
-  if (disk.exists(folder / kEndNote) && disk.exists(aside / kSegments) &&
-      !disk.exists(aside / kEndNote)) {
-    disk.rename(folder / kEndNote, aside / kEndNote);
     disk.sync_folder(aside);
   }
   disk.sync_folder(folder);

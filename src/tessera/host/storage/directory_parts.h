@@ -1,4 +1,4 @@
-// What data_directory.cpp and vouch.cpp share.
+// The parts of a data directory, for those in this module that open or read one.
 #pragma once
 
 #include "tessera/host/storage/data_directory.h"
@@ -11,7 +11,6 @@ constexpr const char* kSetAside = "set-aside";
 constexpr const char* kDiverged = "diverged";
 constexpr const char* kLack = "lack";      // Beside files that were shown to be short.
 constexpr const char* kDoomed = "doomed";  // In kSetAside, while it is being deleted.
-constexpr const char* kKeptMark = "mark";  // Beside files that are set aside.
 
 // These three throw Refusal. The first makes the folders plain.
 DirectoryOptions checked(DirectoryOptions options);
@@ -30,7 +29,7 @@ std::vector<Path> aside_folders(Disk& disk, const Path& folder);
 std::optional<Incarnation> owner_of_aside(const Path& aside);
 std::optional<Incarnation> successor_of_aside(const Path& aside);
 
-// Moves the log and the state to a new folder there, with a copy of their mark. `identity` is the
+// Moves the log and the state to a new folder there. `identity` is the
 // directory's. Returns its new one, which is in Stage::kClearing.
 Identity set_aside(Disk& disk, const DirectoryOptions& options, const Identity& identity);
 // In Stage::kClearing, whatever is in place belongs in the folder that is named for the directory's

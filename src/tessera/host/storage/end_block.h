@@ -4,7 +4,6 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/host/storage/frame.h"
-#include "tessera/host/storage/proof.h"
 
 namespace tessera::storage {
 
@@ -19,26 +18,6 @@ inline void fill_end_block(std::span<uint8_t> block, const LogEnd& end) {
 inline bool is_end_block(ByteView bytes, const LogEnd& end) {
   const auto block = unwrap(Magic::kEnd, bytes);
   return block && decode<Checksum>(block->contents) == end.checksum;
-}
-
-// The note of the end is a small file beside the segments. It follows each sync, but is never
-// synced itself, so the log is at least as long as it says. It exposes a second copy of the
-// directory that broke off before the segments, and left the first one's log with its end block.
-constexpr const char* kEndNote = "log-end";
-
-inline void write_end_note(Memory& note, Checksum life, const LogEnd& end) {
-  const Checksum check = checksum_of(encode(life, end.frame));
-  note.write(encode(check, Checksum{end.frame}));
-}
-
-// Zero if it is damaged, or of another life.
-inline FrameNumber read_end_note(Memory& note, Checksum life) {
-  const Bytes bytes = note.read();
-  Checksum check;
-  Checksum frame;
-  const bool sound =
-      Reader(bytes).get(check, frame) && check == checksum_of(encode(life, frame.value));
-  return sound ? frame.value : 0;
 }
 
 }  // namespace tessera::storage

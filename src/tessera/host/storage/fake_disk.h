@@ -70,7 +70,10 @@ class FakeDisk final : public Disk {
   };
 
   static void apply(const Change& change, Names& names);
-  Birth next_birth() { return {last_inode_ == 0 ? 0 : ++last_inode_}; }
+  Birth next_birth() {
+    if (last_inode_ != 0) ++last_inode_;
+    return {last_inode_, static_cast<int64_t>(last_inode_)};
+  }
   void count_operation();
   [[nodiscard]] bool is_full() const;
   void change_names(Change change);

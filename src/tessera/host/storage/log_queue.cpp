@@ -33,7 +33,6 @@ WriteId LogQueue::append(RecordKind kind, Index index, std::span<const ByteView>
   QueuedFrame& frame = frame_with_room(size);
   put(frame, record_header_);
   for (const ByteView part : parts) put(frame, part);
-  frame.only_votes &= kind == RecordKind::kVote;
   frame.tally = appended_ = {appended_.write + 1, appended_.bytes + size};
   segments_.back().highest = std::max(segments_.back().highest, index);
 

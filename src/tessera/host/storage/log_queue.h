@@ -23,7 +23,6 @@ struct QueuedFrame {
   SegmentNumber first_segment = 0;
   Tally tally;
   bool wipes = false;  // It begins a segment, and all before that is to be overwritten.
-  bool only_votes = true;
 };
 
 // It has no bound of its own: the replica holds back by usage().

@@ -11,10 +11,10 @@ namespace {
 
 // Room for the longest slot. A carried frame follows, in the rest of the block.
 constexpr size_t kSlotBytes = 128;
-// A birth in this version says that the mark is vacated. So earlier releases refuse it too.
+// A birth in this version says that the mark is vacated.
 constexpr uint8_t kVacatedVersion = 5;
 static_assert(kVacatedVersion != kLayoutVersion && kVacatedVersion <= kFormatVersion);
-// The bits of a count above these tell the marks of one life apart.
+// The bits of a count above these differ between the marks that an earlier release gave one life.
 constexpr int kNameShift = 40;
 // The parts of a salt that say which mark its start had, and how often that had been written.
 constexpr uint64_t kSaltName = ~uint64_t{0} << 36;
@@ -32,18 +32,6 @@ bool same_file(Birth recorded, Birth found) {
   // inodes afresh at each mount.
   return recorded.time_ns != 0 && found.time_ns != 0 ? recorded.time_ns == found.time_ns
                                                      : recorded.inode == found.inode;
-}
-
-// What the third block holds once the mark is vacated.
-struct Births {
-  Birth own;
-  std::optional<Birth> data;
-};
-
-std::optional<Birth> data_left(File& mark, size_t block_bytes) {
-  const auto contents = read_wrapped(mark, offset_of_birth(block_bytes), Magic::kMark, block_bytes);
-  const auto births = contents ? decode<Births>(*contents) : std::nullopt;
-  return births ? births->data : std::nullopt;
 }
 
 }  // namespace
@@ -82,8 +70,8 @@ void Mark::write(Disk& disk, const Path& file, const Slot& slot, ByteView carrie
   });
 }
 
-Mark Mark::reset(Disk& disk, const Path& file, Checksum life, const LogEnd& end, uint64_t random) {
-  const Slot slot{life, random << kNameShift, end};
+Mark Mark::reset(Disk& disk, const Path& file, Checksum life, const LogEnd& end) {
+  const Slot slot{life, 0, end};
   write(disk, file, slot, {});
   return {disk.open(file), disk.block_bytes(), slot};
 }
@@ -136,20 +124,6 @@ Mark::Origin Mark::origin_of(File& file, size_t block_bytes) {
   return version == kVacatedVersion ? Origin::kVacated : Origin::kOriginal;
 }
 
-void Mark::vacate(Disk& disk, const Path& file, std::optional<Birth> data) {
-  const auto out = disk.open(file);
-  if (const auto earlier = data_left(*out, disk.block_bytes())) data = earlier;
-  write_wrapped(*out, offset_of_birth(disk.block_bytes()), Magic::kMark,
-                encode(Births{out->birth(), data}), disk.block_bytes(), kVacatedVersion);
-  out->sync();
-}
-
-std::optional<bool> Mark::was_vacated_with(Disk& disk, const Path& file,
-                                           std::optional<Birth> data) {
-  const std::optional<Birth> left = data_left(*disk.open(file), disk.block_bytes());
-  return left && data ? std::optional(same_file(*left, *data)) : std::nullopt;
-}
-
 bool Mark::was_vacated(Disk& disk, const Path& file) {
   return disk.exists(file) && origin_of(*disk.open(file), disk.block_bytes()) == Origin::kVacated;
 }
@@ -181,7 +155,7 @@ bool Mark::was_bypassed(const FoundLog& log) const {
   const auto is_forgotten = [own = make_salt(0)](uint64_t salt) {
     return ((own - salt) & kSaltCount) > 1;
   };
-  return has_foreign_writes(log) || std::ranges::any_of(log.salts_past_mark, is_forgotten);
+  return std::ranges::any_of(log.salts_past_mark, is_forgotten);
 }
 
 bool Mark::has_foreign_writes(const FoundLog& log) const {

@@ -17,21 +17,13 @@ Path mark_file(const Path& marks_folder, const Owner& owner);
 // as the frame: if only the mark reaches the disk, the log is made whole from it.
 class Mark {
  public:
-  // Atomically replaces the file with the mark of a log that ends there. `random` tells it from the
-  // marks that this life has had on other machines.
-  static Mark reset(Disk& disk, const Path& file, Checksum life, const LogEnd& end = {},
-                    uint64_t random = 0);
+  // Atomically replaces the file with the mark of a log that ends there.
+  static Mark reset(Disk& disk, const Path& file, Checksum life, const LogEnd& end = {});
   // Empty if the file is missing or damaged, or belongs to another life.
   static std::optional<Mark> open(Disk& disk, const Path& file, Checksum life);
 
-  // Records that the replica has left this machine, and the birth of the data that it leaves, if
-  // that is known. It lasts until a reset, and a repeat changes no birth that is on record.
-  static void vacate(Disk& disk, const Path& file, std::optional<Birth> data);
-  // Whether the file exists and says so, whichever life it is of.
+  // Whether `vacate`, of an earlier release, has closed that file.
   static bool was_vacated(Disk& disk, const Path& file);
-  // Whether that is the data which the replica left. Empty if either is not known.
-  static std::optional<bool> was_vacated_with(Disk& disk, const Path& file,
-                                              std::optional<Birth> data);
 
   // Includes the carried frame.
   [[nodiscard]] LogEnd end() const;
@@ -41,7 +33,6 @@ class Mark {
   [[nodiscard]] size_t room() const;
   // A vacated mark counts as a copy too: it may be older than the replica's last word.
   [[nodiscard]] bool is_copy() const { return origin() != Origin::kOriginal; }
-  [[nodiscard]] bool is_vacated() const { return origin() == Origin::kVacated; }
   // Atomically replaces that file with an original that says the same.
   void write_anew(Disk& disk, const Path& file) const { write(disk, file, slot_, carried_); }
   // Writes and syncs. The log must already be synced as far as `synced`. `next` is nothing, or the
@@ -50,12 +41,9 @@ class Mark {
   // For the frames of a start, once it has moved the mark. So the log shows whether the frames past
   // the mark were written here.
   [[nodiscard]] uint64_t make_salt(uint64_t random) const;
-  // Whether a start has written to this log under another mark, and so on another machine. `log`
-  // must have been read against this one.
-  [[nodiscard]] bool has_foreign_writes(const FoundLog& log) const;
-  // Why such a log cannot vote with this mark, or nothing.
+  // Why the log cannot vote with this mark, or nothing. It must have been read against this one.
   [[nodiscard]] std::string find_misfit(const FoundLog& log) const;
-  // Whether it has such writes, or some under this mark before it was rolled back.
+  // Whether such a log has been written under this mark before the mark was rolled back.
   [[nodiscard]] bool was_bypassed(const FoundLog& log) const;
   // A killed process may have left its last write unsynced. Call before the first move_to, which
   // overwrites the other block.
@@ -76,6 +64,7 @@ class Mark {
   static void write(Disk& disk, const Path& file, const Slot& slot, ByteView carried);
   static void write_slot(File& file, size_t block_bytes, const Slot& slot, ByteView carried);
   void read_carried();
+  [[nodiscard]] bool has_foreign_writes(const FoundLog& log) const;
   static Origin origin_of(File& file, size_t block_bytes);
   [[nodiscard]] Origin origin() const { return origin_of(*file_, block_bytes_); }
   [[nodiscard]] Checksum slot_digest() const;

@@ -7,7 +7,10 @@ namespace tessera::storage {
 Proof ProofRecord::proof_of(Checksum slot, Checksum whole) const {
   const auto found = memory_ ? decode<Contents>(memory_->read()) : std::nullopt;
   const bool fits = found && (found->whole == whole || found->next_slot == slot);
-  return fits && found->proof <= Proof::kMoved ? found->proof : Proof::kNone;
+  constexpr Proof kVouchedByEarlierRelease{2};
+  const bool proves =
+      fits && (found->proof == Proof::kNewest || found->proof == kVouchedByEarlierRelease);
+  return proves ? Proof::kNewest : Proof::kNone;
 }
 
 void ProofRecord::begin(Checksum whole, Proof proof) {

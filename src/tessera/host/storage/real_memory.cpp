@@ -137,24 +137,4 @@ std::shared_ptr<Memory> open_memory(const Owner& owner) {
   }
 }
 
-std::shared_ptr<Memory> open_note(const Path& file) {
-  const int fd = open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  if (fd < 0) {
-    throw DiskError(
-        fmt::format("cannot open {}: {}", file.string(), std::generic_category().message(errno)));
-  }
-  return std::make_shared<RealMemory>(os::Descriptor(fd, "open"), file);
-}
-
-bool erase_memory(const Owner& owner) {
-  const std::vector<Path> files = files_of_all_generations(owner);
-  for (const Path& path : files) {
-    const os::Descriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC),
-                              path.c_str());
-    if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) throw Refusal("it is running: stop it first");
-  }
-  for (const Path& path : files) std::filesystem::remove(path);
-  return !files.empty();
-}
-
 }  // namespace tessera::storage

@@ -14,11 +14,4 @@ Path memory_file(const Owner& owner);
 // place for this user.
 std::shared_ptr<Memory> open_memory(const Owner& owner);
 
-// Deletes the proofs of all generations, and returns whether there was one. Throws Refusal if the
-// replica is running.
-bool erase_memory(const Owner& owner);
-
-// For DirectoryOptions::open_note.
-std::shared_ptr<Memory> open_note(const Path& file);
-
 }  // namespace tessera::storage

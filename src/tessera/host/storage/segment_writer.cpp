@@ -83,12 +83,8 @@ void SegmentWriter::record_end(const FoundLog& found) {
   }
 }
 
-void SegmentWriter::begin(uint64_t salt, std::shared_ptr<Memory> note,
-                          std::function<void(const LogEnd&)> note_idle) {
-  note_idle_ = std::move(note_idle);
+void SegmentWriter::begin(uint64_t salt) {
   salt_ = salt;
-  note_ = std::move(note);
-  if (note_) write_end_note(*note_, life_, written_.end);
   if (live_.empty()) return;
   for (LiveFile& file : live_) {
     if (&file != &live_.back()) file.stamp = disk_.stamp(folder_ / file.name);
@@ -168,7 +164,6 @@ void SegmentWriter::write(QueuedFrame& frame) {
   offset_ += blocks.size();
   live_.back().used_bytes = offset_;
   live_.back().last = progress.end.checksum;
-  if (!frame.only_votes) note_idle_ = {};
   unsynced_ = true;
   written_ = progress;
 }
@@ -192,8 +187,6 @@ Progress SegmentWriter::sync() {
     const auto finished = std::ranges::find(live_, name, &LiveFile::name);
     if (finished != live_.end()) finished->stamp = disk_.stamp(folder_ / name);
   }
-  if (note_) write_end_note(*note_, life_, written_.end);
-  if (note_idle_) note_idle_(written_.end);
   return written_;
 }
 

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "tessera/host/storage/log_queue.h"
-#include "tessera/host/storage/proof.h"
 
 namespace tessera::storage {
 
@@ -32,10 +31,8 @@ class SegmentWriter {
   SegmentWriter(Disk& disk, Path folder, const Layout& layout, const FoundLog& found,
                 Checksum life);
 
-  // Call once the files are in order, before the first write. `note`, if any, will follow the end.
-  // So will `note_idle`, until a frame has more than votes.
-  void begin(uint64_t salt, std::shared_ptr<Memory> note,
-             std::function<void(const LogEnd&)> note_idle);
+  // Call once the files are in order, before the first write.
+  void begin(uint64_t salt);
   // Durably overwrites one block. A torn frame needs that, or a later torn write could supply the
   // very blocks that it lacks, and bring it back.
   void erase(const FramePlace& place);
@@ -99,8 +96,6 @@ class SegmentWriter {
   Layout layout_;
   Checksum life_;
   uint64_t salt_ = 0;
-  std::shared_ptr<Memory> note_;
-  std::function<void(const LogEnd&)> note_idle_;
   std::deque<LiveFile> live_;
   std::set<std::string> spare_;  // The first is used first, so the same few files take all writes.
   std::unique_ptr<File> file_;   // The newest live one.

@@ -87,10 +87,6 @@ bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
     TESSERA_MARK("leader exposes an old disk");
     return false;
   }
-  if (stays_.left_behind() && parts_.roster.may_lead(from.from)) {
-    TESSERA_MARK("a copy that was left behind rejoins");
-    return false;
-  }
   if (follower() == nullptr) become<Follower>("another candidate won", parts_);
   // An append may be a late copy, from a leader long gone. Only statuses are numbered.
   if (parts_.roster.may_lead(from.from)) {
@@ -107,13 +103,12 @@ bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
 
 void Node::on_inquiry(const peers::Sender& from, const wire::Inquiry& inquiry) {
   if (from.stray) return;  // With witnesses it would begin a new term, as it hears no leader.
-  if (stays_.left_behind()) return;
   const peers::Context& context = parts_.context;
   const RaftLog& log = parts_.log;
   parts_.post.to_sender(
       from, wire::Testimony{inquiry.run, log.vote_synced(), log.last(), log.term_at(log.last()),
                             context.backed, context.membership, log.receipt(from.from), voted_for_,
-                            stays_.own_to_tell()});
+                            stays_.own()});
 }
 
 void Node::on_testimony(const wire::PeerHeader& from, wire::Testimony testimony) {
@@ -133,7 +128,6 @@ void Node::on_receipt(const wire::Receipt& receipt) {
     return;
   }
   TESSERA_MARK("receipt exposes a rollback");
-  parts_.context.observer.shown_short("a peer remembered that it had acknowledged more");
   stays_.on_exposed();
 }
 
@@ -149,23 +143,26 @@ void Node::on_stay_answer(ReplicaId from, wire::StayAnswer answer) {
 
 void Node::on_later_stay() {
   TESSERA_MARK("a later stay overturns a proof");
-  const bool news = lose_proof(
-      "its proof is stale: a peer remembers that another copy of its files has run since");
-  // It may have heard its witnesses since it lost its proof.
-  if (!news && stays_.left_behind()) withdraw();
+  lose_proof("its proof is stale: a peer remembers that another copy of its files has run since");
 }
 
 bool Node::lose_proof(std::string_view why) {
   // A machine that is restored with its memory goes on without a start.
   if (!probation_) probation_.emplace(parts_, stays_, Proof::kNewest);
   if (!probation_->on_exposed(why)) return false;
-  withdraw();
+  vote_to_send_.reset();
+  become<Follower>("its disk is an old one", parts_);
   return true;
 }
 
-void Node::withdraw() {
-  vote_to_send_.reset();
-  become<Follower>("its disk is an old one", parts_);
+VouchAnswer Node::vouch() {
+  if (!parts_.context.votes()) return VouchAnswer::kNoVote;
+  const VouchAnswer answer = probation_ ? probation_->vouch() : VouchAnswer::kNeedless;
+  if (answer != VouchAnswer::kTaken) return answer;
+  stays_.on_vouched();
+  parts_.context.observer.note("an operator vouches that its machine has only rebooted");
+  parts_.context.observer.proof_changed(Proof::kNewest);
+  return answer;
 }
 
 void Node::on_tail_ask(ReplicaId from, const wire::TailAsk& ask) {

@@ -24,8 +24,7 @@ class Node {
   // A peer logs stays, and this disk has not pledged to. Every voter pledges before the switch, so
   // it is an old disk, whatever its proof says. No stay would show a move from that long ago.
   void on_missed_switch();
-  // False if the leader knows of an acknowledgement that this disk has lost, or this copy was left
-  // behind.
+  // False if the leader knows of an acknowledgement that this disk has lost.
   [[nodiscard]] bool on_append(const wire::PeerHeader& from, wire::Append append);
   void on_inquiry(const peers::Sender& from, const wire::Inquiry& inquiry);
   void on_testimony(const wire::PeerHeader& from, wire::Testimony testimony);
@@ -39,6 +38,7 @@ class Node {
   void on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask);
   void on_vote(const wire::PeerHeader& from, const wire::Vote& vote);
   void on_take_over(const wire::PeerHeader& from);
+  [[nodiscard]] VouchAnswer vouch();
   // Passes the news to the log. An election won here lets the no-op share the turn's sync.
   void on_synced(WriteId write, Duration mark_wait = {});
 
@@ -56,9 +56,8 @@ class Node {
   [[nodiscard]] Role role() const;
   // What its probation allows, whether or not it is a member: kWithheld, kMayVote or kProven.
   [[nodiscard]] Readiness readiness() const;
-  // These five are explained in Probation and Stays.
+  // These four are explained in Probation and Stays.
   [[nodiscard]] bool on_probation() const { return probation_.has_value(); }
-  [[nodiscard]] bool moved() const { return stays_.moved(); }
   [[nodiscard]] bool left_behind() const { return stays_.left_behind(); }
   [[nodiscard]] bool awaits_witnesses() const { return probation_ && probation_->waiting(); }
   [[nodiscard]] ReplicaSet awaited() const { return probation_ ? probation_->awaited() : 0; }
@@ -79,9 +78,8 @@ class Node {
   void count_votes();
   void take_receipts();
   void on_later_stay();
-  // Returns whether that is news, and is not overruled by a vouch.
+  // Returns whether that is news.
   bool lose_proof(std::string_view why);
-  void withdraw();
   void poll_election();
   void poll_probation();
   // Has the follower take a witness's log, or else the leader's again. A copy is as safe as late

@@ -13,19 +13,16 @@ constexpr int kCopyPatience = 2;
 // A wait of fewer is part of any start, and not worth a word.
 constexpr int kQuietWait = 2;
 
-// The original of moved files may sell until every place has recorded their line.
-bool may_hear_witnesses(const Stays& stays) {
-  return !stays.left_behind() && (!stays.moved() || stays.confirmed());
-}
-
 }  // namespace
 
 Probation::Probation(Parts& parts, const Stays& stays, Proof proof)
-    : parts_(parts), stays_(stays), began_(parts.context.now) {
+    : parts_(parts),
+      stays_(stays),
+      exposed_before_(proof == Proof::kShort),
+      began_(parts.context.now) {
   const peers::Context& context = parts.context;
-  const bool proven = proof == Proof::kNewest || proof == Proof::kVouched;
-  if ((!proven || stays.left_behind()) && context.size() > 1 &&
-      !context.settings.trust_unproven_disks && !TESSERA_PLANTED("no_probation")) {
+  if (proof != Proof::kNewest && context.size() > 1 && !context.settings.trust_unproven_disks &&
+      !TESSERA_PLANTED("no_probation")) {
     TESSERA_MARK("start without a proof");
     witnesses_.emplace(context.id);
   }
@@ -34,48 +31,42 @@ Probation::Probation(Parts& parts, const Stays& stays, Proof proof)
 void Probation::on_testimony(const wire::PeerHeader& from, wire::Testimony testimony) {
   const peers::Context& context = parts_.context;
   if (!witnesses_ || testimony.asked_by != context.run) return;
-  if (testimony.stay.id == kNoReplica) testimony.stay = stays_.stay_of_older(from);
-  if (!may_hear_witnesses(stays_) || stays_.is_left_behind(testimony.stay)) return;
+  if (stays_.is_left_behind(testimony.stay)) return;
   if (waiting()) hindered_ = context.now;
   if (abstains()) led_ = context.now;
   witnesses_->hear(from, std::move(testimony), parts_.log.end(), context.membership);
-  if (!stays_.vouched() || !abstains()) return;
-  // A witness whose place runs on another disk by now will never give a floor.
-  const auto is_gone = [&](const wire::Stay& stay) {
-    return stay.id == from.from && stay.incarnation != from.incarnation;
-  };
-  if (parts_.roster[from.from].header.incarnation == from.incarnation)
-    witnesses_->dismiss(is_gone, parts_.log.end(), context.membership);
-  if (waiting() && witnesses_->answered() == context.others()) {
-    TESSERA_MARK("a vouch stands in for witnesses");
-    witnesses_.reset();
-  }
 }
 
 void Probation::on_stays() {
   if (!witnesses_) return;
-  const auto left_behind = [this](const wire::Stay& stay) {
-    return stays_.left_behind() || stays_.is_left_behind(stay);
-  };
-  witnesses_->dismiss(left_behind, parts_.log.end(), parts_.context.membership);
+  witnesses_->dismiss(std::bind_front(&Stays::is_left_behind, &stays_), parts_.log.end(),
+                      parts_.context.membership);
+}
+
+VouchAnswer Probation::vouch() {
+  if (!witnesses_) return VouchAnswer::kNeedless;
+  if (awaited() == 0 || !stays_.synced()) return VouchAnswer::kNotWaiting;
+  if ((exposed_ || exposed_before_)) return VouchAnswer::kShort;
+  TESSERA_MARK("a vouch stands in for witnesses");
+  witnesses_.reset();
+  return VouchAnswer::kTaken;
 }
 
 bool Probation::on_exposed(std::string_view why) {
   const peers::Context& context = parts_.context;
-  if (stays_.vouched() || TESSERA_PLANTED("no_probation") || std::exchange(exposed_, true))
-    return false;
-  context.observer.note(std::string(why) + ". It takes no part until " +
-                        (stays_.left_behind()
-                             ? "the others have a leader, and it has rejoined them"
-                             : "it has heard a majority of the group besides itself"));
+  if (TESSERA_PLANTED("no_probation") || std::exchange(exposed_, true)) return false;
+  context.observer.note(
+      std::string(why) +
+      ". It takes no part until it has heard a majority of the group besides itself");
   if (!witnesses_) witnesses_.emplace(context.id);
   context.observer.proof_changed(Proof::kNone);
+  context.observer.shown_short(why);
   return true;
 }
 
 void Probation::poll() {
   peers::Context& context = parts_.context;
-  if (!witnesses_ || !may_hear_witnesses(stays_) || !context.due(inquiry_due_)) return;
+  if (!witnesses_ || !context.due(inquiry_due_)) return;
   inquiry_due_ = context.now + context.settings.heartbeat;
   context.wake_at(inquiry_due_);
   parts_.post.to_peers(context.others(), wire::Inquiry{context.run});
@@ -85,20 +76,6 @@ void Probation::poll() {
 bool Probation::may_acknowledge() const {
   if (!stays_.confirmed()) return false;
   return !witnesses_ || (verdict() != nullptr && parts_.context.term >= verdict()->spent);
-}
-
-// Files that were left behind are no witnesses of what their successors committed, even for each
-// other. A shorter log than a peer's would overwrite that, and split the history.
-ReplicaSet Probation::holders_beyond(Reach end) const {
-  ReplicaSet holders = 0;
-  for (ReplicaId id = 0; stays_.overrules() && id < parts_.context.size(); ++id) {
-    const peers::Peer& peer = parts_.roster[id];
-    std::optional<Reach> shown = stays_.voters_log(id);  // It may stall before its first status.
-    if (peer.arrived != Instant::min() && (shown || parts_.roster.votes(id)))
-      shown = Reach(peer.status.last_term, peer.status.last);
-    if (shown > end) holders |= only(id);
-  }
-  return holders & parts_.context.others();
 }
 
 bool Probation::term_spent() const {
@@ -175,26 +152,18 @@ bool Probation::over(Index acknowledged) {
 
 ReplicaSet Probation::awaited() const {
   const peers::Context& context = parts_.context;
-  const ReplicaSet silent = holders_beyond(parts_.log.end()) & ~parts_.roster.all_alive();
-  if (silent != 0 && stays_.confirmed() && !leader_known()) return silent;
-  if (!witnesses_ && !stays_.moved()) return 0;
+  if (!witnesses_) return 0;
   if (stays_.astray() || context.now < began_ + kQuietWait * context.settings.election_timeout) {
     return 0;
   }
-  if (!stays_.left_behind()) {
-    const ReplicaSet unaware = stays_.confirmed() ? 0 : context.others() & ~stays_.heard();
-    if (stays_.moved() && unaware != 0) return unaware;
-    if (waiting()) return context.others() & ~witnesses_->heard();
-    if (!stays_.confirmed()) return unaware;
-  }
+  if (waiting()) return context.others() & ~witnesses_->heard();
+  if (!stays_.confirmed()) return context.others() & ~stays_.heard();
   const bool held_back =
       abstains() || (!reaches_floor(parts_.log.end()) && best_witness() == kNoReplica);
   if (!held_back || leader_known()) return 0;
   ReplicaSet missing = 0;
   for (ReplicaId id = 0; id < context.size(); ++id) {
-    const bool votes =
-        stays_.left_behind() ? parts_.roster.would_vote(id) : parts_.roster.votes(id);
-    if (!parts_.roster.alive(id) || !votes) missing |= only(id);
+    if (!parts_.roster.alive(id) || !parts_.roster.votes(id)) missing |= only(id);
   }
   return context.others() & missing;
 }

@@ -12,9 +12,6 @@ namespace tessera::consensus {
 // a majority counted on. It asks its peers, and promises nothing that their testimony does not show
 // to be safe. Timers only choose among safe steps: none ends a wait. With or without a proof, it
 // promises nothing until its stay is confirmed.
-//
-// Files that were moved wait for all the others anyway, and the original may have run since the
-// vouch. So they ask too, and their vouch stands in only for witnesses that no longer exist.
 class Probation {
  public:
   Probation(Parts& parts, const Stays& stays, Proof proof);
@@ -22,8 +19,10 @@ class Probation {
   void on_testimony(const wire::PeerHeader& from, wire::Testimony testimony);
   // A peer has shown its disk to be an old one. Returns whether it must now ask for witnesses.
   [[nodiscard]] bool on_exposed(std::string_view why);
-  // It has heard of stays, which may show that it or a witness was left behind.
+  // It has heard of stays, which may show that a witness was left behind.
   void on_stays();
+  // The operator's word stands in for witnesses, if nothing speaks against it.
+  [[nodiscard]] VouchAnswer vouch();
   void poll();
 
   [[nodiscard]] bool unproven() const { return witnesses_.has_value(); }
@@ -33,13 +32,9 @@ class Probation {
   // Its witnesses have yet to show what log it may vote for.
   [[nodiscard]] bool abstains() const { return witnesses_ && !floor(); }
   // One with a proof must hear about its stay too, but any quorum that it is in can tell it.
-  [[nodiscard]] bool may_vote() const {
-    return !abstains() && (stays_.confirmed() || !(unproven() || stays_.moved()));
-  }
+  [[nodiscard]] bool may_vote() const { return !abstains() && (stays_.confirmed() || !unproven()); }
   // Whether it may help to elect a log that ends there.
-  [[nodiscard]] bool allows(Reach end) const {
-    return stays_.confirmed() && reaches_floor(end) && holders_beyond(end) == 0;
-  }
+  [[nodiscard]] bool allows(Reach end) const { return stays_.confirmed() && reaches_floor(end); }
   // Whether it may have voted in this term already.
   [[nodiscard]] bool term_spent() const;
   // Whether it must begin a new term to take part, so that its earlier word can count no more.
@@ -61,8 +56,6 @@ class Probation {
   [[nodiscard]] bool reaches_floor(Reach end) const {
     return !witnesses_ || (floor() && end >= *floor());
   }
-  // If it overrules a successor, the voters that have shown it a better log than that.
-  [[nodiscard]] ReplicaSet holders_beyond(Reach end) const;
   // The best log that it may help to elect, of the peers that it can reach.
   [[nodiscard]] ReplicaId best_witness() const;
   // Whether this replica or a live peer hears a leader.
@@ -70,7 +63,8 @@ class Probation {
 
   Parts& parts_;
   const Stays& stays_;
-  bool exposed_ = false;
+  bool exposed_ = false;  // In this run.
+  bool exposed_before_;
   std::optional<Witnesses> witnesses_;  // Empty while its disk is proven.
   Instant began_;
   Instant inquiry_due_;

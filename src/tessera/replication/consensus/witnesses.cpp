@@ -1,6 +1,7 @@
 #include "tessera/replication/consensus/witnesses.h"
 
 #include "tessera/base/hooks.h"
+#include "tessera/compat/wire/lines.h"
 
 namespace tessera::consensus {
 namespace {
@@ -27,7 +28,8 @@ void Witnesses::hear(const wire::PeerHeader& from, wire::Testimony testimony, Re
                      const Membership& members) {
   const Witness first{from.term, testimony.backed, testimony.voted_for};
   Witness& witness = witnesses_.try_emplace({from.from, from.incarnation}, first).first->second;
-  if (witness.latest.stay.line() != testimony.stay.line()) witness = first;  // Another copy.
+  if (wire::lines::line_of(witness.latest.stay) != wire::lines::line_of(testimony.stay))
+    witness = first;  // Another copy.
   witness.latest = std::move(testimony);
   if (witness.latest.term_synced) note_settled(witness, from.term);
 
@@ -46,12 +48,6 @@ void Witnesses::dismiss(const std::function<bool(const wire::Stay&)>& such, Reac
                         const Membership& members) {
   const auto dismissed = [&](const auto& one) { return such(one.second.latest.stay); };
   if (std::erase_if(witnesses_, dismissed) > 0) judge(own, members);
-}
-
-ReplicaSet Witnesses::answered() const {
-  ReplicaSet places = 0;
-  for (const auto& [who, witness] : witnesses_) places |= only(who.first);
-  return places;
 }
 
 // Of its logs in later terms the shortest will do, and a longer one may never be seen again.

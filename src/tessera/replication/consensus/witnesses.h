@@ -35,8 +35,6 @@ class Witnesses {
   [[nodiscard]] const std::optional<Verdict>& verdict() const { return verdict_; }
   // The places whose voters it has heard.
   [[nodiscard]] ReplicaSet heard() const { return heard_; }
-  // The same, with those that have answered from a disk without a vote.
-  [[nodiscard]] ReplicaSet answered() const;
 
  private:
   // One incarnation of a peer.

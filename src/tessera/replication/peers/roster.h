@@ -85,7 +85,7 @@ class Roster {
   [[nodiscard]] Readiness readiness(ReplicaId id) const;
   [[nodiscard]] bool would_vote(ReplicaId id) const { return readiness(id) >= Readiness::kMayVote; }
   // Whether a message comes from another process than the one that this replica sends to, such as
-  // a replaced machine, or a copy that a move left behind.
+  // a replaced machine.
   [[nodiscard]] bool is_stray(const wire::PeerHeader& header, Run run, Address source) const;
   // Whether it votes, and has said within `time` that this replica leads. A later word to the
   // contrary does not count: one heartbeat held up behind a burst is enough to cause it.

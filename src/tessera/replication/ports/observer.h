@@ -13,10 +13,17 @@ enum class Role : uint8_t { kLearner, kFollower, kCandidate, kLeader };
 enum class Proof : uint8_t {
   kNone,
   kNewest,
-  kVouched,  // The operator has said that it is to stand, whatever receipts the peers have.
-  // These two are of files that came from another machine, where a copy may still be able to start.
-  kMoved,  // They were vouched for.
-  kMovedWithoutVouch,
+  kShort = 5,  // None, and a peer has shown the disk to be an old one. So no vouch will do.
+};
+
+// What a replica makes of the operator's word that its machine has only rebooted.
+enum class VouchAnswer : uint8_t {
+  kTaken,
+  kNeedless,    // It has a proof.
+  kNotWaiting,  // It may yet hear its witnesses, so the operator asks again soon.
+  kNoVote,
+  kShort,  // As Proof::kShort.
+  kDiverged,
 };
 
 // What a replica tells its host. Calls come on the replica's thread, and must not call back in.
@@ -35,7 +42,7 @@ class Observer {
   // The disk holds less than this incarnation once acknowledged. The replica has gone silent. The
   // host must set the files aside and start a new incarnation.
   virtual void must_rejoin(std::string_view reason) = 0;
-  // The disk lacks entries that this replica has acknowledged, until its proof is kNewest again.
+  // The disk is an old one. Until its proof is kNewest again, each start must have Proof::kShort.
   virtual void shown_short(std::string_view /*reason*/) {}
   // Its history or its state differs from another replica's, so it takes no further part. The host
   // must keep the files, and keep it stopped through restarts, until an operator has decided.

@@ -1,5 +1,7 @@
 #include "tessera/replication/replica/recovery.h"
 
+#include "tessera/compat/wire/lines.h"
+
 namespace tessera::replica {
 
 Recovery::Recovery(CheckpointMeta checkpoint)
@@ -62,8 +64,7 @@ wire::VoteRecord Recovery::vote(ReplicaId id, Incarnation incarnation) const {
     const auto supersedes = [&](const wire::Stay& kept) {
       return kept.id == id && kept.incarnation == stay.incarnation;
     };
-    const bool own =
-        stay.id == id && (stay.is_deed() ? stay.deed() : stay).incarnation == incarnation;
+    const bool own = stay.id == id && wire::lines::owner_of(stay) == incarnation;
     if (own && std::ranges::none_of(record.stays, supersedes)) record.stays.push_back(stay);
   }
   return record;

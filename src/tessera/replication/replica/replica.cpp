@@ -178,9 +178,7 @@ bool Replica::Parts::handle(const From& from, wire::Append& append) {
   if (!from.bytes.empty()) in_parity = bodies::keys_of(append.entries);
   if (!node.on_append(from, std::move(append))) {
     silenced = true;
-    context.observer.must_rejoin(node.left_behind()
-                                     ? "another copy of its files has taken their place"
-                                     : "the disk holds less than this replica has acknowledged");
+    context.observer.must_rejoin("the disk holds less than this replica has acknowledged");
   }
   parities.add(in_parity, from.bytes);
   return true;
@@ -311,6 +309,10 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   const From from{{header, datagram.from, stray}, datagram.run, reader.rest()};
   const bool was_split = context.split.has_value();
   const bool understood = std::visit([&](auto& held) { return handle(from, held); }, message);
+  if (node.left_behind()) {
+    silenced = true;
+    context.observer.must_rejoin("another copy of its files has taken their place");
+  }
   if (stray && context.split && !was_split) {
     context.observer.note("a machine that replica " + std::to_string(header.from) +
                           " has left still runs, and has another history");
@@ -428,6 +430,11 @@ bool Replica::replace(ReplicaId id, const std::string& name) {
   return leads() && parts_->node.leader()->replace(id, name);
 }
 
+VouchAnswer Replica::vouch() {
+  if (!parts_->diverged.empty()) return VouchAnswer::kDiverged;
+  return parts_->silenced ? VouchAnswer::kShort : parts_->node.vouch();
+}
+
 void Replica::pledge(uint8_t format) { parts_->pledge(format); }
 
 void Replica::on_pledged(uint8_t format) {
@@ -516,9 +523,7 @@ Report Replica::report() const {
           .spilled_bytes = parts.spill.bytes(),
           .readiness = context.votes() ? readiness : Readiness::kNoVote,
           .last_term = parts.log.end().first,
-          .moved = parts.node.moved(),
           .in_doubt = context.in_doubt && !parts.silenced,
-          .left_behind = parts.node.left_behind(),
           .hang = std::string(parts.status_sender.hangs().cause()),
           .time_doubt_ms = parts.roster.time().value_or(peers::Reading{}).doubt_ms};
 }

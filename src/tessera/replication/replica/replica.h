@@ -71,9 +71,9 @@ struct Report {
   uint64_t spilled_bytes = 0;
   std::optional<Readiness> readiness;  // By its own members. Release 0.3.0 reports none of these.
   Term last_term{};
-  bool moved = false;        // Its files came from another machine, so it needs all that it awaits.
-  bool in_doubt = false;     // Its state differs from a peer's, and no more replicas back its own.
-  bool left_behind = false;  // Another copy of its files has taken their place.
+  bool moved = false;     // Only 0.4.0 sets this and `left_behind`, in the middle of a move.
+  bool in_doubt = false;  // Its state differs from a peer's, and no more replicas back its own.
+  bool left_behind = false;
   std::string hang;          // What has stopped working in it, if anything has.
   UnixMs time_doubt_ms = 0;  // As in peers::Reading.
 
@@ -102,6 +102,8 @@ class Replica {
   // Moves a place to a new machine, which then joins by itself. False unless it leads, no other
   // change is under way, and `id` is another replica.
   bool replace(ReplicaId id, const std::string& name);
+  // The operator's word that its machine has only rebooted, so that its disk is its newest.
+  [[nodiscard]] VouchAnswer vouch();
   // Gives up the way back to releases without this format. Every peer that hears of it does the
   // same, and once all have, the leader logs the switch to it.
   void pledge(uint8_t format);

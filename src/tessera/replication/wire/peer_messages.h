@@ -66,7 +66,7 @@ struct Testimony {
   Membership members;
   Receipt receipt;                   // For the asker.
   ReplicaId voted_for = kNoReplica;  // In this term.
-  Stay stay;                         // The witness's own. Release 0.3.0 leaves it out.
+  Stay stay;                         // The witness's own.
 };
 
 // Asks a replica that does not lead for its entries from `first` on, committed or not.

@@ -27,7 +27,7 @@ void check_majorities(const admin::Client& admin, const fs::path& folder,
     if (!empty || ++emptied[group] <= admin.targets(group).size() / 2) continue;
     throw std::runtime_error(fmt::format(
         "most replicas of group {} cannot trust their files. If those were only moved or copied, "
-        "stop the replicas and run `tessera vouch` for each; {}",
+        "start the replicas with `tessera serve`, and run `tessera recover --accept-loss`; {}",
         group, end_of_log(log_file_in(folder, config::replica_name(group, replica)))));
   }
 }
