@@ -73,10 +73,8 @@ def test_a_false_yes_confirms_nothing():
     promise(cluster("event", "archive", "gala", "--yes", "--force=", check=False).returncode,
             "an empty --force forced")
     cluster.sell("gala", 1)
-    cluster.stop()
     for word in ("false", "no", "0", ""):
-        done = cluster("vouch", "-g", 0, "-r", 0, "--marks", "elsewhere", f"--yes={word}",
-                       check=False)
+        done = cluster("vouch", "-g", 0, "-r", 0, f"--yes={word}", check=False)
         promise(done.returncode != 0, done.stdout)
 
 

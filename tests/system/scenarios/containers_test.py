@@ -4,7 +4,6 @@ import os
 import re
 import shutil
 import signal
-import subprocess
 from pathlib import Path
 
 import scenario
@@ -45,20 +44,16 @@ def test_new_containers_sell_again_with_one_volume_each():
     promise(has_order(cluster, 1), "the group stays down")
 
 
-def test_vouch_refuses_a_memory_that_ends_with_it_and_names_the_remedy():
+def test_a_replica_whose_memory_ends_with_it_names_the_remedy():
     cluster = selling()
-    cluster.stop()
-
-    def vouch_in(*mounts):
-        return subprocess.run([*in_container(*mounts), PROGRAM, "vouch", "-c", cluster.file,
-                               "-g", "0", "-r", "0", "--yes"], capture_output=True, text=True)
-
-    refused = vouch_in(OWN_SHM)
-    promise(refused.returncode == 1 and "at /dev/shm/tessera-0" in refused.stderr, refused)
+    remedy = "at /dev/shm/tessera-0"
     os.mkdir("hosts")
     system("mount", "--bind", "/dev/shm/tessera-0", "hosts")
-    done = vouch_in(OWN_SHM, "mkdir /dev/shm/tessera-0", "mount --bind hosts /dev/shm/tessera-0")
-    assert done.returncode == 0, done
+    for mounts in (), ("mkdir /dev/shm/tessera-0", "mount --bind hosts /dev/shm/tessera-0"):
+        cluster.stop((0, 0))
+        cluster.start(0, 0, prefix=in_container(OWN_SHM, *mounts))
+        cluster.wait_ready()
+        promise(cluster.log(0, 0).count(remedy) == 1, "only the first start must warn")
 
 
 def test_a_replica_whose_data_is_in_an_images_layer_rejoins():

@@ -1,8 +1,10 @@
 """What the tests of a replica's files share."""
 
+import re
 import shutil
 
-from rig import Cluster
+from rig import HEARD, Cluster
+from scenario import eventually
 
 BLOCK = 4096
 SMALL_LOG = {"log_bytes": 16 << 20}
@@ -25,9 +27,20 @@ def has_order(cluster, buyer):
                    check=False).returncode == 0
 
 
-def vouch(cluster, replica, *flags):
-    return cluster("vouch", "--group", 0, "--replica", replica, "--data", cluster.data(0, replica),
-                   "--marks", cluster.marks(0, replica), "--yes", *flags, check=False)
+def start_and_hear(cluster, *replicas):
+    """Returns once each answers operators, though it may never be ready."""
+    def log(replica):
+        file = cluster.folder / f"g0-r{replica}.out"
+        return cluster.log(0, replica) if file.exists() else ""
+
+    before = {replica: len(log(replica)) for replica in replicas}
+    for replica in replicas:
+        cluster.start(0, replica)
+    eventually(lambda: all(re.search(HEARD, log(one)[before[one]:]) for one in replicas), "starts")
+
+
+def vouch(cluster, replica):
+    return cluster("vouch", "--group", 0, "--replica", replica, "--yes", check=False)
 
 
 def contents(folder):

@@ -1,138 +1,118 @@
-"""Moves that take more than the plain steps: with a reboot, back again, or of two replicas."""
+"""Data directories that are copied to other machines. They never vote, and their originals may."""
 
 import shutil
 
 import scenario
-from machines import bring_up, get_ready, hold, sell, selling, start, stop
+from machines import (bring_up, get_ready, hold, promise_the_sale, recover_with_loss, replace,
+                      sell, selling, start, start_and_hear, stop)
 from rig import tessera
-from scenario import PATIENCE_S, eventually, known_issue, promise, within
-
-LEFT_BEHIND = "its files were left behind"
+from scenario import eventually, promise
 
 
-def promise_a_wait_for_all(cluster, moved, running, absent):
+def promise_no_vote(cluster, copy, running, absent):
     """If the copy sold now, its original could sell the same seat with those that are absent."""
-    start(moved, *running)
-    eventually(lambda: "--vacated" in moved.log() or moved.is_ready(), "its wait")
-    promise(not moved.is_ready() and hold(cluster, 9, "1s").returncode != 0,
-            "it sells, though two replicas know nothing of the move")
-    start(*absent)
-    eventually(moved.is_ready, "its readiness")
+    start_and_hear(copy, *running)
+    promise("it has no vote" in copy.vouch().stderr, "a vouch gives a copy a vote")
+    promise(not copy.is_ready() and hold(cluster, 9, "1s").returncode != 0, "the copy sells")
+    bring_up(*absent)
+    eventually(copy.is_ready, "its readiness")
 
 
-def move_away_and_copy_back(first, others):
-    """Returns the second host, which keeps its files. All are then stopped."""
-    stop(first, *others)
-    second = first.copy(site=1)
-    shutil.rmtree(first.data)
-    second("vouch", "--yes")
-    bring_up(second, *others)
-    stop(second, *others)
-    shutil.copytree(second.data, first.data)
-    return second
+def promise_that_they_stay_behind(cluster, old, unaware):
+    """The seat was sold without `unaware`, which would be a majority with the old hosts."""
+    start_and_hear(*unaware, *old)
+    for machine in old:
+        machine.vouch()
+    promise(hold(cluster, timeout="8s").returncode != 0, "the seat was held again")
+    stop(*unaware, *old)
 
 
-def test_a_move_outlasts_a_reboot_until_the_copy_has_caught_up():
-    cluster, (a, b, c, d, e) = selling()
+def copy_and_sell_without_its_original(*flags):
+    cluster, (a, b, c, d, e) = selling(flags=flags)
     stop(a, b, c, d, e)
-    moved = c.copy(site=1)
-    moved("vouch", "--yes")
-    moved.reboot()
-    moved("vouch", "--yes")
-    promise_a_wait_for_all(cluster, moved, (d, e), (a, b))
-
-    eventually(lambda: not list(moved.marks.glob("*.moved")), "the end of the move")
-    stop(a, b, moved, d, e)
-    moved.reboot()
-    moved("vouch", "--yes")
-    start(moved, d, e)
-    sell(cluster)
-
-
-def test_a_copy_back_on_an_earlier_host_waits_for_all():
-    cluster, (a, b, c, d, e) = selling()
-    move_away_and_copy_back(c, (a, b, d, e))
-    c.reboot()
-    c("vouch", "--yes")
-    promise_a_wait_for_all(cluster, c, (d, e), (a, b))
-
-
-def test_a_copy_waits_for_all_in_format_3_too():
-    cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
-    stop(a, b, c, d, e)
-    moved = c.copy(site=1)
-    moved("vouch", "--yes")
-    promise_a_wait_for_all(cluster, moved, (d, e), (a, b))
+    copy = c.copy(site=1)
+    start_and_hear(copy)
+    copy.reboot()
+    promise_no_vote(cluster, copy, (d, e), (a, b))
+    cluster.wait_ready()
     stop(a, b)
     sell(cluster)
-    stop(moved, d, e)
+    stop(copy, d, e)
     promise_that_they_stay_behind(cluster, (c,), (a, b))
+    copy.reboot()
+    start_and_hear(copy, d, e)
+    assert copy.vouch().returncode == 0
+    promise_the_sale(cluster)
 
 
-def test_a_start_before_the_vouch_does_not_hide_a_move_back():
+def test_a_copy_gets_its_vote_from_the_group_and_its_original_none():
+    copy_and_sell_without_its_original()
+
+
+def test_so_it_is_in_format_3():
+    copy_and_sell_without_its_original("--log-format", 3)
+
+
+def copy_away_and_back(reboot):
     cluster, (a, b, c, d, e) = selling()
-    move_away_and_copy_back(c, (a, b, d, e))
-    c.reboot()
-    c.start()
-    eventually(lambda: c.log().count("serving") == 2, "its start")
-    c.stop()
-    c("vouch", "--yes")
-    promise_a_wait_for_all(cluster, c, (d, e), (a, b))
-
-
-def move_back_to_a_host_that_has_booted(lose_the_note):
-    cluster, (a, b, c) = selling(3)
-    stop(a, b, c)
+    stop(a, b, c, d, e)
     second = c.copy(site=1)
-    second("vouch", "--yes")
-    bring_up(a, b, second)
-    sell(cluster)
-    stop(a, b, second)
-    c.reboot()
-    c.start()
-    eventually(lambda: "waits for" in c.log(), "its wait")
-    c.stop()
-    if lose_the_note:  # It is never synced.
-        next(c.marks.glob("*.idle")).unlink()
-    second("vacate")
     shutil.rmtree(c.data)
+    bring_up(a, b, second, d, e)
+    stop(a, b, second, d, e)
     shutil.copytree(second.data, c.data)
-    done = c("vouch", "--yes", "--vacated", check=False)
-    promise(done.returncode == 0, done.stderr)
-    bring_up(a, b, c)
-    promise("conflict" in hold(cluster).stdout, "the sale was lost")
+    if reboot:
+        c.reboot()
+        start_and_hear(c)
+        c.stop()
+    promise_no_vote(cluster, c, (d, e), (a, b))
+    cluster.wait_ready()
+    stop(a, b)
+    sell(cluster)
+    stop(c, d, e)
+    promise_that_they_stay_behind(cluster, (second,), (a, b))
 
 
-def test_vouch_takes_a_whole_copy_back_on_a_host_that_has_booted_meanwhile():
-    move_back_to_a_host_that_has_booted(lose_the_note=False)
+def test_a_copy_back_on_an_earlier_host_does_not_take_its_old_proof():
+    copy_away_and_back(reboot=False)
 
 
-@known_issue
-def test_vouch_takes_it_back_after_a_power_cut_of_that_host():
-    move_back_to_a_host_that_has_booted(lose_the_note=True)
+def test_nor_does_it_vote_after_a_reboot_and_a_start():
+    copy_away_and_back(reboot=True)
 
 
-def test_vouch_refuses_a_copy_that_has_run_elsewhere_on_a_host_that_has_sold_meanwhile():
+def test_a_replica_returns_to_a_host_that_has_booted_and_lost_power_meanwhile():
+    cluster, (a, b, c) = selling(3)
+    second = c.successor(site=2)
+    replace(cluster, second)
+    sell(cluster)
+    c.reboot()
+    start_and_hear(c)
+    c.reboot()
+    shutil.rmtree(c.data)
+    shutil.copytree(second.data, c.data, ignore=shutil.ignore_patterns("state"))
+    replace(cluster, c)
+    stop(a, second)
+    promise_the_sale(cluster)
+
+
+def test_a_copy_that_lacks_what_its_original_has_sold_does_not_take_its_place():
     cluster, (a, b, c) = selling(3)
     stop(a, b, c)
     second = c.copy(site=1)
-    second("vouch", "--yes", "--vacated")
-    start(a, second)
-    eventually(second.is_ready, "its readiness")
+    start_and_hear(a, second)
     stop(a, second)
-    c("vouch", "--yes")
     start(b, c)
     sell(cluster)
     stop(b, c)
     c.reboot()
-    c.start()
-    eventually(lambda: "waits for" in c.log(), "its wait")
-    c.stop()
-    second("vacate")
     shutil.rmtree(c.data)
     shutil.copytree(second.data, c.data)
-    done = c("vouch", "--yes", check=False)
-    promise("--accept-loss" in done.stderr, "it vouches for files that lack a sale")
+    start_and_hear(a, c)
+    promise("it has no vote" in c.vouch().stderr, "it vouches for files that lack a sale")
+    promise("--accept-loss" in cluster("recover", "-g", 0, check=False).stderr, "it goes on")
+    b.start()
+    promise_the_sale(cluster)
 
 
 def test_a_mark_that_was_rolled_back_is_no_move():
@@ -147,11 +127,11 @@ def test_a_mark_that_was_rolled_back_is_no_move():
     a.roll_back(a.image() | marks)
     a.reboot()
     a.start()
-    promise(get_ready([a], lambda: "it is a copy" in a.log()), "it waits for all the others")
-    assert "new incarnation" not in a.log()
+    assert get_ready([a], lambda: "new incarnation" in a.log())
+    promise("new incarnation" not in a.log(), "it gives up its files")
 
 
-def test_the_sale_that_a_wrong_vouch_lost_can_be_listed():
+def test_a_sale_that_was_given_up_can_be_listed():
     cluster, machines = selling(3)
     a, b, keeper = machines
     stop(*machines)
@@ -164,49 +144,21 @@ def test_the_sale_that_a_wrong_vouch_lost_can_be_listed():
         machine.metric("commit_index") for machine in machines), "the keeper's applying it")
     stop(*machines)
     shutil.rmtree(keeper.marks)
-    for machine in earlier:
-        machine("vouch", "--yes", "--vacated")
-    bring_up(*earlier)
+    start_and_hear(*earlier)
+    recover_with_loss(cluster)
     keeper.start()
     eventually(lambda: "set-aside" in cluster("status", check=False).stdout, "the warning")
     keeper.stop()
-    aside, = keeper.data.glob("set-aside/*")
-    promise("web-4711" in tessera("dump-log", aside, check=False).stdout, "it cannot be listed")
+    promise(any("web-4711" in tessera("dump-log", aside, check=False).stdout
+                for aside in keeper.data.glob("set-aside/*")), "it cannot be listed")
 
 
-def test_a_vacated_host_does_not_start_on_an_empty_directory():
-    _, (_, _, c) = selling(3)
-    c.stop()
-    c("vacate")
-    shutil.rmtree(c.data)
-    before = c.image()
-    process = c.start().may_exit()
-    within(PATIENCE_S, lambda: process.poll() is not None or c.log().count("serving") > 1)
-    promise(process.poll() == 1, "the vacated host runs")
-    c.stop()
-    assert "has left this machine" in c.log()
-    assert c.image() == before
-    shutil.rmtree(c.marks)
-    bring_up(c)
-
-
-def promise_that_they_stay_behind(cluster, old, unaware):
-    """The seat was sold without `unaware`, which would be a majority with the old copies."""
-    said = [machine.log().count(LEFT_BEHIND) for machine in old]
-    start(*unaware, *old)
-    eventually(lambda: any(machine.is_ready() for machine in old) or all(
-        machine.log().count(LEFT_BEHIND) > count for machine, count in zip(old, said)), "the wait")
-    promise(hold(cluster, timeout="8s").returncode != 0, "the seat was held again")
-    stop(*unaware, *old)
-
-
-def test_two_copies_that_were_left_behind_do_not_witness_for_each_other():
+def test_two_old_hosts_do_not_witness_for_each_other():
     cluster, (a, b, c, d, e) = selling()
     stop(a, b, c, d, e)
     new = [machine.copy(site=1) for machine in (c, d)]
-    for machine in new:
-        machine("vouch", "--yes")
     bring_up(a, b, *new, e)
+    cluster.wait_ready()
     stop(a, b)
     sell(cluster)
     stop(*new, e)
@@ -215,31 +167,50 @@ def test_two_copies_that_were_left_behind_do_not_witness_for_each_other():
         machine.reboot()
     promise_that_they_stay_behind(cluster, (c, d), (a, b))
     bring_up(a, b, c, d, e)
-    promise("conflict" in hold(cluster).stdout, "the sale was lost")
-    assert "new incarnation" in c.log()
+    promise_the_sale(cluster)
 
 
-def test_a_copy_that_reboots_and_gets_no_second_vouch_waits_for_all():
+def test_copies_that_are_abandoned_leave_no_trace_in_the_peers_that_met_them():
     cluster, (a, b, c, d, e) = selling()
     stop(a, b, c, d, e)
-    moved = c.copy(site=1)
-    moved("vouch", "--yes")
-    moved.reboot()
-    start(moved, b, d, e)
-    eventually(lambda: "--vacated" in moved.log() or moved.is_ready(), "its wait")
-    promise(not moved.is_ready(), "it votes, though one replica knows nothing of the move")
-    bring_up(a)
-    eventually(moved.is_ready, "its readiness")
-
-
-def test_a_copy_back_on_an_earlier_host_does_not_take_its_old_proof():
-    cluster, (a, b, c, d, e) = selling()
-    second = move_away_and_copy_back(c, (a, b, d, e))
-    promise_a_wait_for_all(cluster, c, (d, e), (a, b))
-    stop(a, b)
+    copies = [machine.copy(site=1) for machine in (c, d, e)]
+    start_and_hear(*copies)
+    for peer in a, b:
+        start_and_hear(peer)
+        promise(hold(cluster, 9, "1s").returncode != 0, "the copies sell")
+        peer.stop()
+    stop(*copies)
+    bring_up(c, d, e)
     sell(cluster)
-    stop(c, d, e)
-    promise_that_they_stay_behind(cluster, (second,), (a, b))
+    bring_up(a, b)
+    promise(not any("It takes no part" in one.log() for one in (c, d, e)), "a proof was lost")
+    promise_the_sale(cluster)
+
+
+def test_an_old_host_does_not_hold_up_the_recovery_of_later_copies():
+    cluster, (a, b, c, d, e) = selling()
+    c.stop()
+    successor = c.copy(site=1)
+    bring_up(successor)
+    cluster.wait_ready()
+    sell(cluster)
+    stop(a, b, successor, d, e)
+    machines = a, b, c, d.copy(site=1), e.copy(site=1)
+    start_and_hear(*machines)
+    recover_with_loss(cluster)
+    cluster.wait_ready()
+    promise_the_sale(cluster)
+
+
+def test_a_copy_on_another_disk_of_the_same_host_keeps_its_vote():
+    cluster, machines = selling(3)
+    sell(cluster)
+    stop(*machines)
+    for machine in machines:
+        machine.data = shutil.copytree(machine.data, machine.home / "new-disk")
+    start(*machines)
+    promise_the_sale(cluster)
+    assert not any("new incarnation" in machine.log() for machine in machines)
 
 
 scenario.main()

@@ -3,9 +3,9 @@
 import shutil
 
 import scenario
-from machines import Machine, bring_up, sell, selling
+from machines import bring_up, promise_the_sale, replace, sell, selling, stop
 from rig import Cluster, ip_of, port_of
-from scenario import PATIENCE_S, eventually, known_issue, promise, within
+from scenario import PATIENCE_S, eventually, promise, within
 
 
 def replaced(places):
@@ -51,31 +51,22 @@ def test_a_minority_that_rejoins_at_its_first_address_is_told_to_replace():
     assert first in cluster.file.read_text()
 
 
-@known_issue
 def test_a_spare_that_a_move_has_freed_replaces_the_same_place_again():
     cluster, (a, b, c) = selling(3)
-
-    def replace_by(name):
-        spare = Machine(cluster, c.place, site=2, name=name)
-        cluster("replace", "-g", 0, "-r", c.place, spare.address)
-        spare.get_file()
-        return spare
-
-    first = replace_by("spare")
-    c.stop()
-    bring_up(first)
-    first.stop()
-    first("vacate")
+    first = c.successor(site=2, name="spare")
+    replace(cluster, first)
+    stop(c, first)
     moved = first.copy(site=3)
     for machine in a, b:
         machine.get_file()
     bring_up(moved)
     sell(cluster)
-    second = replace_by("spare-again")
+    second = moved.successor(site=2, name="spare-again")
+    replace(cluster, second)  # Its peers still have the earlier file.
+    promise(second.is_ready(), "the new machine does not join")
     promise(within(5, lambda: not moved.is_ready()), "the replaced machine keeps its vote")
-    moved.stop()
-    second.start()  # Its peers still have the earlier file.
-    promise(within(10, second.is_ready), "the new machine does not join")
+    stop(moved, a)
+    promise_the_sale(cluster)
 
 
 scenario.main()

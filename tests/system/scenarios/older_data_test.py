@@ -59,7 +59,7 @@ def unpack():
 
 def start_the_killed_replica():
     cluster = Cluster()
-    cluster("vouch", "-g", 0, "-r", 0, "--marks", cluster.marks(0, 0), "--yes", "--accept-loss")
+    scenario.system(scenario.BIN / "adopt_mark", cluster.data(0, 0), cluster.marks(0, 0))
     cluster.start_all()
     return cluster
 

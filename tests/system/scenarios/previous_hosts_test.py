@@ -17,11 +17,17 @@ def run(program, *machines):
         machine.program = program
 
 
-def move(*machines):
-    """Without `vacate`."""
+def move(machines, peers):
+    """The previous release moves them, without `vacate`. All then run this release."""
     copies = [machine.copy(site=1) for machine in machines]
+    run(OLD, *copies)
     for copy in copies:
         copy("vouch", "--yes")
+    bring_up(*peers, *copies)
+    eventually(lambda: not any(any(one.marks.glob("*.moved")) for one in copies), "the move's end")
+    stop(*copies)
+    run(PROGRAM, *copies)
+    bring_up(*copies)
     return copies
 
 
@@ -40,8 +46,7 @@ def move_two_and_sell(log_format, go_back=False):
     """All are then stopped. A and B lack the sale, and the old C and D go back a release."""
     cluster, (a, b, c, d, e) = selling(flags=("--log-format", log_format))
     stop(a, b, c, d, e)
-    copies = move(c, d)
-    bring_up(a, b, *copies, e)
+    copies = move((c, d), (a, b, e))
     if go_back:
         stop(a, *copies)
         run(OLD, a, *copies)
@@ -61,8 +66,21 @@ def test_two_old_hosts_of_the_previous_release_stay_behind():
     promise_that_they_stay_behind(cluster, (c, d), (a, b))
 
     run(PROGRAM, c, d)
-    promise_that_they_stay_behind(cluster, (c, d), (a, b))
+    for machine in c, d:
+        promise(machine.start().wait(PATIENCE_S) == 1, "it runs on files that were left behind")
+        machine.stop()
+        shutil.rmtree(machine.data)
+    bring_up(a, b, c, d, e)
+    promise("conflict" in hold(cluster).stdout, "the sale was lost")
+
+
+def test_old_hosts_that_are_upgraded_before_they_hear_of_the_move_rejoin():
+    cluster, (a, b, c, d, e) = move_two_and_sell(5)
+    run(PROGRAM, c, d)
+    d.reboot()
     start(a, b, c, d)
+    eventually(lambda: c.is_ready() or all("taken their place" in one.log() for one in (c, d)))
+    promise(hold(cluster, timeout="3s").returncode != 0, "the seat was held again")
     bring_up(e)
     promise("conflict" in hold(cluster).stdout, "the sale was lost")
 
@@ -70,8 +88,7 @@ def test_two_old_hosts_of_the_previous_release_stay_behind():
 def test_moved_replicas_go_back_to_the_previous_release_and_reboot():
     cluster, (a, b, c, d, e) = selling(flags=("--log-format", 4))
     stop(a, b, c, d, e)
-    copies = move(c, d)
-    bring_up(a, b, *copies, e)
+    copies = move((c, d), (a, b, e))
     sell(cluster)
     for seat, program in (4, OLD), (5, PROGRAM):
         run(program, *copies)
@@ -129,8 +146,7 @@ def test_going_back_and_forth_in_format_3_keeps_the_proof():
 def test_a_moved_majority_goes_back_and_is_switched_by_the_previous_release():
     cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
     stop(a, b, c, d, e)
-    machines = a, b, *move(c, d, e)
-    bring_up(*machines)
+    machines = a, b, *move((c, d, e), (a, b))
     sell(cluster)
     stop(*machines)
     run(OLD, *machines)
@@ -149,8 +165,7 @@ def test_a_moved_majority_goes_back_and_is_switched_by_the_previous_release():
 def test_a_restart_stops_nothing_after_only_the_moved_replicas_went_back_and_switched():
     cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
     stop(a, b, c, d, e)
-    copies = move(c, d, e)
-    bring_up(a, b, *copies)
+    copies = move((c, d, e), (a, b))
     sell(cluster)
     stop(*copies)
     run(OLD, *copies)
@@ -167,52 +182,6 @@ def test_a_restart_stops_nothing_after_only_the_moved_replicas_went_back_and_swi
     run(PROGRAM, *copies)
     bring_up(*copies)
     assert not any("new incarnation" in machine.log() for machine in machines)
-
-
-def test_a_move_that_is_called_off_late_sells_no_seat_again_beside_peers_that_went_back():
-    cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
-    stop(a, b, c, d, e)
-    run(OLD, a, b)
-    for original in c, d, e:
-        original("vacate")
-    copies = move(c, d, e)
-    bring_up(a, b, *copies)
-    stop(b, copies[0])
-    sell(cluster)
-    stop(a, *copies)
-    for copy in copies:
-        copy("vacate")
-    for original in c, d, e:
-        original("vouch", "--yes", "--accept-loss")
-    promise_that_they_stay_behind(cluster, (c, d, e), (a, b))
-    for copy in copies:
-        copy("vouch", "--yes", "--accept-loss")
-    bring_up(a, b, *copies)
-    promise("conflict" in hold(cluster).stdout, "the sale was lost")
-
-
-def test_originals_whose_copies_have_sold_in_format_3_get_no_plain_vouch():
-    cluster, (a, b, c, d, e) = selling(flags=("--log-format", 3))
-    stop(a, b, c, d, e)
-    run(OLD, a, b)
-    originals = c, d, e
-    for original in originals:
-        original("vacate")
-    copies = move(*originals)
-    bring_up(a, b, *copies)
-    stop(a, b)
-    sell(cluster)
-    stop(*copies)
-    for copy in copies:
-        copy("vacate")
-    for original, copy in zip(originals, copies):
-        done = original("vouch", "--yes", check=False)
-        promise("move it back instead" in done.stderr, "it vouches for files that lack a sale")
-        shutil.rmtree(original.data)
-        shutil.copytree(copy.data, original.data)
-        original("vouch", "--yes")
-    bring_up(a, b, *originals)
-    promise("conflict" in hold(cluster).stdout, "the sale was lost")
 
 
 def fill_the_log(cluster, machine):

@@ -97,10 +97,9 @@ def test_a_waiting_founder_joins_a_majority_that_has_begun():
     cluster, (a, b, c, d, late) = unused()
     start(a, b, c, d)
     eventually(lambda: f"waiting for {late.address}" in d.log(), "the other three's answers")
-    stop(a, b, c)
-    for machine in a, b, c:
-        machine("vouch", "--yes")
-    bring_up(a, b, c)
+    # The fourth never hears the fifth, which hears it.
+    drop(f"ip saddr {late.ip} ip daddr {d.ip} udp sport {late.port + 1}")
+    bring_up(late)
     promise(within(PATIENCE_S, d.is_ready), "the fourth still waits")
     a.stop()
     cluster("event", "create", "gala", "--grid", "1x1x9", "--timeout", "60s")

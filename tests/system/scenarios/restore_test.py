@@ -136,9 +136,6 @@ def test_a_restored_directory_without_its_state_founds_nothing():
                    or restored("status", check=False).returncode == 0)
         promise(replica.may_exit().poll() not in (None, 0), "it has founded an empty group")
         promise("lacks the backup's state" in restored.log(0, 0), restored.log(0, 0))
-        vouched = restored("vouch", "-g", 0, "-r", 0, "--marks", restored.marks(0, 0), "--yes",
-                           check=False)
-        promise("lacks the backup's state" in vouched.stderr, vouched)
     shutil.rmtree(state)
     shutil.move("whole", state)
     restored.start(0, 0)

@@ -13,6 +13,8 @@ from exits import CRASHES, Server
 from scenario import BIN, PATIENCE_S, ROOT, eventually, system
 
 PROGRAM = BIN / "tessera"
+# What a replica logs once it answers operators.
+HEARD = "serving|fenced|a new group begins|stopped answering"
 SMALL = {"warm_bytes": 0, "log_bytes": 64 << 20, "priority": 0}
 
 

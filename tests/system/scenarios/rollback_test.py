@@ -7,6 +7,8 @@ import struct
 from pathlib import Path
 
 import scenario
+from data_files import start_and_hear
+from machines import recover_with_loss
 from rig import Cluster, Web, port_of
 from scenario import eventually, known_issue, promise
 
@@ -60,9 +62,9 @@ def restore(cluster, replica, image):
                 file.truncate()
 
 
-def vouch(cluster, replica, *flags, **options):
-    return cluster("vouch", "--group", 0, "--replica", replica[1], "--data", cluster.data(*replica),
-                   "--marks", cluster.marks(*replica), "--yes", *flags, **options)
+def vouch(cluster, *replicas, **options):
+    places = ",".join(str(place) for _, place in replicas)
+    return cluster("vouch", "--group", 0, "--replica", places, "--yes", **options)
 
 
 def hold_the_seat(cluster, buyer, timeout="60s", seat=3):
@@ -192,34 +194,13 @@ def test_a_running_replica_that_is_told_of_a_restore_gives_up_its_proof():
     promise(hold_the_seat(cluster, 300, seat=5).returncode == 0, "the group still waits")
 
 
-def test_a_copy_that_a_move_left_behind_loses_no_sale():
-    cluster = founded()
-    vacate = "vacate", "--group", 0, "--replica", 2
-    assert "stop it first" in cluster(*vacate, check=False).stderr
-    cluster.stop()
-    assert "Deleted its proof" in cluster(*vacate).stdout
-    assert "no proof" in cluster(*vacate).stdout
-    left_behind = {path: path.read_bytes() for path in memory_of(C)}
-    reboot(C)  # The new machine has a memory of its own.
-    new_home = "--data", "moved", "--marks", "moved-marks"
-    shutil.copytree(cluster.data(*C), "moved", ignore=shutil.ignore_patterns("marks-folder"))
-    cluster("vouch", "--group", 0, "--replica", 2, *new_home, "--yes", "--vacated")
-    cluster.processes[C] = cluster.spawn("moved", "serve", "--config", cluster.file, "--group", 0,
-                                         "--replica", 2, *new_home)
-    start(cluster, D, E)
-    sell_without_a_and_b(cluster)
-    for path, content in left_behind.items():
-        path.write_bytes(content)
-    start(cluster, A, B, C)
-    promise(cluster.processes[C].wait(scenario.PATIENCE_S) == 1, "the old copy does not refuse")
-    promise(hold_the_seat(cluster, 200, "2s").returncode != 0, "the seat was held again")
-
-
 def roll_back_to_a_vouch(rebooted):
     cluster = founded()
     cluster.stop()
-    shutil.rmtree(cluster.marks(*C))
-    vouch(cluster, C, "--vacated")
+    reboot(C)
+    start(cluster, C)
+    vouch(cluster, C)
+    cluster.stop(C)
     image = snapshot(cluster, C)
     start(cluster, C, D, E)
     sell_without_a_and_b(cluster)
@@ -244,9 +225,7 @@ def test_a_vouch_ends_the_wait():
     reboot(C)
     start(cluster, A, B, C)
     expect_c_to_wait(cluster)
-    cluster.stop(C)
     vouch(cluster, C)
-    start(cluster, C)
     promise(hold_the_seat(cluster, 300).returncode == 0, "the group still waits")
 
 
@@ -255,11 +234,11 @@ def test_a_vouch_just_after_a_start_is_not_refused_for_replicas_that_will_wait()
     cluster.stop()
     reboot(*ALL)
     start(cluster, A, B, C)
-    eventually(lambda: all(cluster.log(*one).count("serving") == 2 for one in (A, B, C)), "starts")
-    promise(vouch(cluster, D, check=False).returncode == 0, "the three count as voters")
+    promise(vouch(cluster, A, B, C, check=False).returncode == 0, "the three count as voters")
+    promise(hold_the_seat(cluster, 300).returncode == 0, "the group still waits")
 
 
-def test_a_moved_replica_is_vouched_for_while_three_wait_for_it():
+def test_three_that_wait_for_a_replica_without_its_mark_go_on_once_vouched_for():
     cluster = founded()
     cluster.stop(A, B)
     sell_without_a_and_b(cluster)
@@ -267,8 +246,10 @@ def test_a_moved_replica_is_vouched_for_while_three_wait_for_it():
     shutil.rmtree(cluster.marks(*D))
     start(cluster, A, B, C)
     expect_c_to_wait(cluster)
-    promise(vouch(cluster, D, check=False).returncode == 0, "the waiting three count as voters")
-    expect_the_sale_once_d_is_back(cluster)
+    start(cluster, D)
+    promise("it has no vote" in vouch(cluster, D, check=False).stderr, "a copy could vote")
+    vouch(cluster, A, B, C)
+    promise("conflict" in hold_the_seat(cluster, 300).stdout, "the sale was lost")
 
 
 def test_a_restored_machine_waits_though_the_other_holders_have_lost_their_marks():
@@ -283,9 +264,8 @@ def test_a_restored_machine_waits_though_the_other_holders_have_lost_their_marks
         shutil.rmtree(cluster.marks(*replica))
     start(cluster, *ALL)
     expect_c_to_wait(cluster)
-    cluster.stop(D)
-    vouch(cluster, D)
-    expect_the_sale_once_d_is_back(cluster)
+    recover_with_loss(cluster)
+    promise("conflict" in hold_the_seat(cluster, 300).stdout, "the sale was lost")
 
 
 def test_three_that_reboot_beside_two_empty_disks_go_on_once_vouched_for():
@@ -296,10 +276,7 @@ def test_three_that_reboot_beside_two_empty_disks_go_on_once_vouched_for():
         shutil.rmtree(cluster.data(*replica))
     start(cluster, *ALL)
     expect_c_to_wait(cluster)
-    for replica in A, B, C:
-        cluster.stop(replica)
-        vouch(cluster, replica)
-        start(cluster, replica)
+    vouch(cluster, A, B, C)
     promise("conflict" in hold_the_seat(cluster, 300).stdout, "the sale was lost")
 
 
@@ -318,7 +295,8 @@ def test_a_machine_without_shared_memory_says_so_and_serves():
     cluster.stop()
     for replica in ALL:
         shutil.rmtree(cluster.marks(*replica))
-        promise(vouch(cluster, replica, check=False).returncode == 0, "it cannot be moved")
+    start_and_hear(cluster, *range(5))
+    recover_with_loss(cluster)
     cluster.start_all()
 
 

@@ -1,6 +1,6 @@
 """A few seeds of the runbooks' test. runbooks/ has the test, and run_runbooks.py runs any seeds.
 
-Between them they follow every runbook, and each of them fails on release 0.3.0.
+Between them they follow every runbook.
 """
 
 import scenario

@@ -6,7 +6,7 @@ import shutil
 import time
 
 import scenario
-from data_files import flip, has_order, sell, selling, vouch
+from data_files import flip, has_order, sell, selling
 from rig import tessera
 from scenario import BIN, PATIENCE_S, eventually, promise, system, within
 
@@ -27,7 +27,6 @@ def test_a_fresh_copy_is_synced_before_it_counts():
         promise(not left, f"{who} did not sync {left}")
 
     os.environ["LD_PRELOAD"] = str(BIN / "libsync_trace.so")
-    expect_all_in(vouch(cluster, 0).stderr, "vouch")
     cluster.start(0, 0)
     eventually(lambda: cluster.log(0, 0).count("serving") == 2, "the start")
     expect_all_in(cluster.log(0, 0).split("serving")[1], "the start")

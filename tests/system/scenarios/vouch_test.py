@@ -1,105 +1,63 @@
-"""A group moves to new machines, and the operator vouches for directories that may not be whole."""
+"""`vouch` speaks to a running replica, from anywhere, and means only that its machine rebooted."""
 
-import shutil
-import signal
+import subprocess
 
 import scenario
-from rig import Cluster, tessera
-from scenario import eventually, promise, within
+from machines import promise_the_sale, sell, selling, start_and_hear, stop
+from rig import PROGRAM
+from scenario import PATIENCE_S, promise
 
 
-def vouch(cluster, replica, *flags):
-    return cluster("vouch", "--group", 0, "--replica", replica, "--data", cluster.data(0, replica),
-                   "--marks", cluster.marks(0, replica), "--yes", *flags, check=False)
+def test_it_is_taken_just_after_a_majority_has_stopped():
+    cluster, machines = selling()
+    sell(cluster)
+    leader = cluster.leader()
+    rebooted, *gone = [machine for machine in machines if machine.place != leader][:3]
+    stop(rebooted, *gone)
+    rebooted.reboot()
+    rebooted.start()
+    done = rebooted.vouch()
+    promise("no longer waits" in done.stdout, done)
+    promise_the_sale(cluster)
 
 
-def sell_without_replica_1_and_move():
-    """Only replicas 0 and 2 have the sales of buyers 1 to 3. `from-init` is 0's, unused."""
-    cluster = Cluster.init()
-    shutil.copytree(cluster.data(0, 0), "from-init")
-    cluster.start_all()
-    cluster("event", "create", "gala", "--grid", "1x1x10")
-    cluster("backup", "checkpoint")
-    cluster.stop((0, 1), how=signal.SIGTERM)
-    for buyer in (1, 2, 3):
-        cluster.sell("gala", buyer)
-    cluster.stop()
-    for replica in range(3):
-        shutil.rmtree(cluster.marks(0, replica))
-    return cluster
+def test_it_outlasts_the_container_from_which_it_came():
+    cluster, (a, b, c) = selling(3)
+    sell(cluster)
+    stop(a, b, c)
+    # A shell, an init, a pipeline, and a job that has the container's memory too.
+    for command in ('"$@"; exit $?', 'exec timeout 60 "$@"', '"$@" 2>&1 | cat | tee log',
+                    '{ sleep 600 >&- 2>&- & "$@"; }'):
+        a.reboot()
+        start_and_hear(a)
+        done = subprocess.run(
+            ["unshare", "--mount", "--pid", "--fork", "--mount-proc", "sh", "-c",
+             f"mount -t tmpfs shm /dev/shm && {command}", "sh", PROGRAM, "vouch", "-c",
+             cluster.file, "-g", "0", "-r", "0", "--yes"],
+            capture_output=True, text=True, check=True, timeout=PATIENCE_S)
+        assert "no longer waits" in done.stdout, done
+        a.stop()
+        start_and_hear(a)
+        promise("needs no vouching" in a.vouch().stdout, "the vouch is already gone")
+    b.start()
+    promise_the_sale(cluster)
 
 
-def expect_sales_without_replica_0(cluster):
-    for replica in (1, 2):
-        assert vouch(cluster, replica).returncode == 0
-    cluster.start_all()
-    for buyer in (1, 2, 3):
-        cluster("order", "gala", "--reference", f"buyer-{buyer}")
-
-
-def flip(file, at):
-    content = bytearray(file.read_bytes())
-    content[at] ^= 1
-    file.write_bytes(content)
-
-
-def test_a_changed_bit_in_the_last_segment_is_refused():
-    cluster = sell_without_replica_1_and_move()
-    segment = next(file for file in (cluster.data(0, 0) / "segments").iterdir()
-                   if b"buyer-1" in file.read_bytes())
-    flip(segment, segment.read_bytes().index(b"buyer-1"))
-    dump = tessera("dump-log", cluster.data(0, 0), check=False)
-    promise(dump.returncode == 1, "dump-log passed over the damage")
-    promise("damaged" in vouch(cluster, 0).stderr, "vouch took a damaged log")
-    expect_sales_without_replica_0(cluster)
-
-
-def test_a_directory_without_its_log_is_refused():
-    cluster = sell_without_replica_1_and_move()
-    for file in (cluster.data(0, 0) / "segments").iterdir():
-        file.unlink()
-    promise("holds no log" in vouch(cluster, 0, "--accept-loss").stderr, "vouch took no log")
-    expect_sales_without_replica_0(cluster)
-
-
-def test_a_damaged_state_is_refused():
-    cluster = sell_without_replica_1_and_move()
-    flip(max(cluster.data(0, 0).glob("state/*/*.sst")), 20)
-    promise("checkpoint is damaged" in vouch(cluster, 0).stderr, "vouch took a damaged state")
-    expect_sales_without_replica_0(cluster)
-
-
-def test_a_copy_from_init_does_not_vote_beside_replicas_that_rejoin():
-    cluster = sell_without_replica_1_and_move()
-    shutil.rmtree(cluster.data(0, 0))
-    shutil.copytree("from-init", cluster.data(0, 0))
-    cluster.start_all(wait=False)
-    promise(within(20, lambda: "is rejoining" in cluster.log(0, 0)), "the copy did not wait")
-    cluster.stop((0, 0))
-    promise("the group is not" in vouch(cluster, 0).stderr, "vouch made the copy a founder")
-    cluster.start(0, 0)
-    cluster.stop((0, 1), (0, 2))
-    expect_sales_without_replica_0(cluster)
-
-
-def test_set_aside_files_stay_while_they_hold_what_the_group_lacks():
-    cluster = sell_without_replica_1_and_move()
-    shutil.rmtree(cluster.data(0, 0))
-    shutil.copytree("from-init", cluster.data(0, 0))
-    for replica in (0, 1):  # The operator's mistake: the sales are only on replica 2.
-        assert vouch(cluster, replica).returncode == 0
-    cluster.start_all(wait=False)
-    promise(within(30, lambda: "that the group lacks" in cluster("status", check=False).stdout),
-            "nothing tells of the lost sales")
-    kept = cluster.data(0, 2).glob("set-aside/*/segments/*")
-    promise(any(b"buyer-3" in file.read_bytes() for file in kept), "their last copy is gone")
-
-
-def test_set_aside_files_go_once_the_group_has_all_that_they_hold():
-    cluster = sell_without_replica_1_and_move()
-    expect_sales_without_replica_0(cluster)
-    assert "joining as a new incarnation" in cluster.log(0, 0)
-    eventually(lambda: not (cluster.data(0, 0) / "set-aside").exists(), "their deletion")
+def test_what_it_no_longer_does_names_the_new_step():
+    cluster, (lone,) = selling(1)
+    lone.stop()
+    before = lone.image()
+    for words, step in ((["vacate", "--data", lone.data], "tessera replace"),
+                        (["vouch", "--yes", "--vacated"], "tessera recover"),
+                        (["vouch", "--accept-loss", "--yes"], "tessera recover"),
+                        (["vouch", "--yes", "--stopped-groups", "1,2"], "tessera recover"),
+                        (["vouch", "--yes", "--stopped", "1,2"], "while it runs"),
+                        (["vouch", "--yes", "--data", lone.data], "while it runs"),
+                        (["vouch", "--yes", "--marks", lone.marks], "while it runs"),
+                        (["vouch", "--yes"], "It must run")):
+        done = cluster(*words, "--group", 0, "--replica", 0, check=False)
+        promise(done.returncode == 1 and step in done.stderr, done)
+    assert lone.image() == before
 
 
 scenario.main()

@@ -5,8 +5,9 @@ import re
 import shutil
 
 import scenario
-from data_files import SMALL_LOG, contents, has_order, sell, selling, vouch
-from rig import Cluster, addresses, settings, tessera
+from data_files import SMALL_LOG, contents, has_order, sell, selling, start_and_hear
+from machines import recover_with_loss
+from rig import Cluster, Web, addresses, port_of, settings, tessera
 from scenario import PATIENCE_S, eventually, promise, system, within
 
 
@@ -76,7 +77,6 @@ def test_a_restore_over_an_old_directory_is_refused():
     shutil.rmtree(new.data(0, 0))
     old.data(0, 0).rename(new.data(0, 0))
     expect_a_refusal(new, "copied over")
-    promise("copied over" in vouch(new, 0).stderr, "vouch took it")
 
 
 def file_with_size(cluster, size):
@@ -147,11 +147,21 @@ def test_files_that_lost_their_identity_can_be_listed_and_brought_back():
     aside, = cluster.data(0, 0).glob("set-aside/*")
     promise("buyer-1" in tessera("dump-log", aside, check=False).stdout, "it cannot be listed")
     cluster.stop()
-    promise(vouch(cluster, 0).returncode == 0, "it cannot be brought back")
-    cluster.start(0, 0)
-    cluster.start(0, 1)
-    cluster.start(0, 2)
+    start_and_hear(cluster, 0, 2)
+    recover_with_loss(cluster)
     promise(has_order(cluster, 1), "the sale is gone")
+
+
+def test_an_empty_directory_learns_of_a_wrong_group_size_from_peers_that_start_later():
+    cluster = selling()
+    cluster.stop()
+    shutil.rmtree(cluster.data(0, 0))
+    process = cluster.start(0, 0, file=file_with_size(cluster, 5)).may_exit()
+    eventually(lambda: process.poll() or Web(port_of(0, 0) + 2)("GET", "/readyz")[0], "its start")
+    cluster.start_all(wait=False)
+    sell(cluster, 1)
+    promise(within(10, process.poll) == 1, "it goes on with the wrong size")
+    assert "founded with 3" in cluster.log(0, 0)
 
 
 def test_the_orders_of_a_set_aside_checkpoint_can_be_listed():

@@ -66,7 +66,9 @@ def rollback(op, rng):
     roams = chance(rng, 0.5)
     if roams and chance(rng, 0.5):
         op.stop(op.group)
-        op.run(victim, "vouch", "--yes")
+        victim.reboot()
+        op.start([victim])
+        op.vouch([victim])
     op.stop([victim])
     image = victim.image()
     if roams:
@@ -88,7 +90,7 @@ def rollback(op, rng):
 
 
 def lost_marks(op, rng):
-    """A majority loses its marks, and the operator must vouch for it."""
+    """A majority loses its marks, and the operator must recover the group."""
     if chance(rng, 0.5):
         thin(op, rng)
     hosts = some(rng, op.group, op.spare_votes() + 1)

@@ -1,22 +1,15 @@
 """Machines whose power can be cut, and whose programs can be ended between two syncs."""
 
-import functools
 import os
 import shutil
 import subprocess
 from pathlib import Path
 
 from machines import Machine
-from rig import ip_of, port_of, tessera
+from rig import ip_of, port_of
 from scenario import BIN, eventually, system
 
 DISK_BYTES = 1 << 30
-
-
-@functools.cache
-def offered(command, flag):
-    """The flag, unless the program under test is from before it."""
-    return (flag,) if flag in tessera(command, "--help").stdout else ()
 
 
 def frail(folder, syncs=None):
@@ -42,9 +35,6 @@ class Host(Machine):
         self.mount_disk()
         self.unsynced, self.hung = self.home / "unsynced", self.home / "hung"
         self.unsynced.mkdir()
-        self.log_from = 0
-        self.vacated = False
-        self.copied_vacated = False  # Its copy has what `vacate` added to the log.
         self.stopped_cleanly = False
 
     def mount_disk(self):
@@ -67,18 +57,9 @@ class Host(Machine):
     def __repr__(self):
         return self.name
 
-    def __call__(self, command, *flags, syncs=None):
-        return super().__call__(command, *flags, check=False, env=frail(self.home, syncs))
-
     def start(self, syncs=None):
-        self.log_from = len(self.log()) if self.has_run() else 0
-        words = (*self.words("serve"), "--hold-unsynced-writes", "--allow-faults",
-                 "--sync-delay-ms", self.sync_ms)
-        self.cluster.processes[self.name] = self.cluster.spawn(
-            self.name, *words, program="unshare", env=frail(self.home, syncs))
-
-    def has_run(self):
-        return (self.cluster.folder / f"{self.name}.out").exists()
+        self.spawn(*self.words("serve"), *self.flags, "--hold-unsynced-writes", "--allow-faults",
+                   "--sync-delay-ms", self.sync_ms, env=frail(self.home, syncs))
 
     @property
     def process(self):
@@ -87,10 +68,6 @@ class Host(Machine):
 
     def runs(self):
         return self.process is not None and self.process.poll() is None
-
-    def said(self):
-        """Since its last start."""
-        return self.log()[self.log_from:]
 
     def last_words(self):
         return self.said().strip().rpartition("\n")[2]

@@ -9,21 +9,16 @@ import json
 import re
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from exits import CRASHES
-from runbooks.hosts import Host, offered
+from machines import places_of
+from rig import HEARD
+from runbooks.hosts import Host
 from scenario import PATIENCE_S, Broken, promise, within
 
 # How long a group that is not ready gets before the operator asks why.
 GRACE_S = 1.5
-NEEDS_NO_VOUCH = "needs no vouching|Vouch for the others|the group has a leader"
-
-
-def side_by_side(work, hosts):
-    with ThreadPoolExecutor(7) as pool:
-        return list(pool.map(work, hosts))
 
 
 class Operator:
@@ -37,9 +32,7 @@ class Operator:
         self.lost = set()  # Hosts whose data is gone or damaged.
         self.markless = set()  # Hosts that have the newest data, whole, but no mark for it.
         self.shaken = set()  # Hosts whose replica has a reason to exit.
-        self.old_marks = set()  # Hosts that a replica has come back to, and had not vacated.
         self.mixed = set()  # Hosts where a restored directory was copied over an old one.
-        self.vouch_again = set()  # Hosts that may have rebooted before their replica caught up.
         self.losses = []  # The firewall's rules when all is well.
         self.settings = []  # The flags of `init` and `restore`.
         self.newcomers = {}  # The files from `init` or `restore`, by place.
@@ -112,9 +105,7 @@ class Operator:
             return
         promise(code == 1 and host in self.lost | self.markless | self.shaken,
                 f"{host} exited with {code}, and no fault had touched it: {words}")
-        if mark := re.search(r"To bring it back, delete (\S+) and it will rejoin", words):
-            Path(mark[1]).unlink()
-        elif host in self.mixed and re.search("Move it away|belongs to", words):
+        if host in self.mixed and re.search("Move it away|belongs to", words):
             self.say(f"deploy {host} into an empty place")
             host.empty()
             host.receive(self.newcomers[host.place])
@@ -124,44 +115,43 @@ class Operator:
             self.say(f"empty {host}")
             host.empty()
 
-    def run(self, host, command, *flags, syncs=None):
-        done = host(command, *flags, syncs=syncs)
-        cut = "" if syncs is None else f", to be killed after {syncs} syncs"
-        said = f" {done.stderr.strip()}" if done.returncode else ""
-        self.say(f"{' '.join((command, *flags))} on {host}{cut}: {done.returncode}{said}")
+    def hear(self, hosts):
+        """Starts them. Returns whether they all answer operators, or else one has exited."""
+        self.start(hosts)
+        promise(self.wait(lambda: all(re.search(HEARD, host.said()) or not host.runs()
+                                      for host in hosts)), f"{hosts} do not start")
+        return all(host.runs() for host in hosts)
+
+    def run(self, *words):
+        done = self.cluster(*words, check=False)
+        last = done.stderr.strip() if done.returncode else done.stdout.strip().rpartition("\n")[2]
+        self.say(f"{' '.join(map(str, words))}: {done.returncode} {last}")
         return done
 
-    def vouch(self, host, vacated=False, *more):
-        """Returns the refusal, if the group still needs this replica's files."""
-        flags = ("--yes", *more, *(offered("vouch", "--vacated") if vacated else ()))
-        done = self.run(host, "vouch", *flags)
-        if "--stopped" in done.stderr:
-            # They may be only just starting, so the operator has seen no more than this.
-            stopped = ",".join(str(one.place) for one in self.group if not one.runs())
-            done = self.run(host, "vouch", *flags, "--stopped", stopped)
-        if done.returncode == 0:
-            self.markless.discard(host)
-        elif not re.search(f"{NEEDS_NO_VOUCH}|--stopped", done.stderr):
-            return done.stderr
-        return None
+    def cut_short(self, seconds, *words):
+        self.say(f"{' '.join(map(str, words))}, cut short")
+        command = self.cluster.spawn(words[0], *words, "--config", self.cluster.file)
+        time.sleep(seconds)
+        command.kill()
+        command.wait()
 
-    def insist(self, host, refusal, original, vacated=False):
-        """For whole files, which `vouch` must doubt where `vacate` has not run. A kill may have
-        torn the last write, and the mark of an earlier stay may have gone its own way."""
-        may_be_torn = not (original.stopped_cleanly or original.copied_vacated)
-        if refusal and ("no record says" in refusal and may_be_torn
-                        or "its mark saw" in refusal and host in self.old_marks):
-            return self.vouch(host, vacated, "--accept-loss")
-        return refusal
+    def vouch(self, hosts):
+        """Their machines have only rebooted. Their wait may end meanwhile, or begin again."""
+        for host in hosts:
+            done = self.run("vouch", "--group", 0, "--replica", host.place, "--yes")
+            promise(done.returncode == 0 or re.search("no witness|restarted", done.stderr)
+                    or not host.runs(), f"vouch refuses the sound files of {host}: {done.stderr}")
 
-    def vouch_in_place(self, hosts):
-        self.stop(hosts, signal.SIGTERM)
-        for host, refusal in zip(hosts, side_by_side(self.vouch, hosts)):
-            if host in self.markless:
-                host.stopped_cleanly = False  # Its files are from before the run that has ended.
-                refusal = self.insist(host, refusal, host)
-            promise(not refusal, f"vouch refuses the sound files of {host}: {refusal}")
-        self.start(hosts)
+    def recover_in_place(self):
+        """Marks are lost, so it cannot know that no sale is. The buyers' check still must."""
+        if not self.hear(self.group):
+            return
+        done = self.run("recover", "--group", 0)
+        if "--accept-loss" in done.stderr:
+            done = self.run("recover", "--group", 0, places_of(self.group), "--accept-loss")
+        promise(done.returncode == 0, f"recover fails: {done.stderr}")
+        self.lost.clear()
+        self.markless.clear()
 
     def status(self):
         done = self.cluster("status", "--json", check=False)
@@ -178,25 +168,17 @@ class Operator:
         for row in rows:
             warnings = "\n".join(row["warnings"])
             if advice := re.search("move it back: tessera (replace .*)", warnings):
-                done = self.cluster(*advice[1].split(), check=False)
-                self.say(f"{advice[1]}: {done.returncode} {done.stderr.strip()}")
+                self.run(*advice[1].split())
         waiting = [self.group[row["replica"]] for row in rows
                    if any("it waits for" in warning for warning in row["warnings"])]
         voteless = self.lost | self.markless
         if any(row["ready"] for row in rows):
             return
-        if again := [host for host in waiting if host in self.vouch_again]:
-            self.vouch_again.difference_update(again)
-            self.vouch_in_place(again)
-        elif len(voteless) < self.spare_votes():
-            return  # A majority of the others would end any wait, and must be left to.
-        elif self.markless and (waiting or len(voteless) > self.spare_votes()):
-            hosts = [host for host in self.group if host in self.markless]
-            self.vouch_in_place(hosts)
-            self.lost |= self.markless  # Those were told to rejoin.
-            self.markless.clear()
-        elif waiting:
-            self.vouch_in_place([host for host in waiting if host not in self.lost])
+        if len(voteless) > self.spare_votes():
+            self.recover_in_place()
+        elif len(voteless) == self.spare_votes():
+            # With fewer, a majority of the others would end any wait, and must be left to.
+            self.vouch([host for host in waiting if host not in voteless])
 
     def recover(self):
         """The faults have ended. Brings the group to where `status` exits with 0, and it sells."""
@@ -216,8 +198,7 @@ class Operator:
                 raise Broken(f"the faults have ended, but the group is not well:\n{table}")
         self.say("status exits with 0")
         promise(self.shop.sells(), "status exited with 0, but nothing sells")
-        for hosts in (self.lost, self.markless, self.shaken, self.old_marks, self.mixed,
-                      self.vouch_again):
+        for hosts in (self.lost, self.markless, self.shaken, self.mixed):
             hosts.clear()
 
     def expect_truth(self):

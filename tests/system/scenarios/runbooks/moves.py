@@ -2,10 +2,9 @@
 
 import time
 
+from machines import places_of
 from runbooks import harm
-from runbooks.manual import side_by_side
-from runbooks.steps import (LEFT_OUT, STOPS, aftershocks, chance, leave_behind, some, some_syncs,
-                            stumble, thin)
+from runbooks.steps import STOPS, aftershocks, chance, leave_behind, some, stumble, thin
 from scenario import promise
 
 
@@ -53,23 +52,27 @@ def destinations(op, rng, olds):
         if chance(rng, 0.7) and earlier:
             news.append(earlier[-1])
             op.spare.remove(news[-1])
-            if not news[-1].copied_vacated:
-                op.old_marks.add(news[-1])
         else:
             news.append(op.new_host(old.place, old.network if keep_addresses else None))
     return news
 
 
 def take_place(op, old, new):
-    draft = op.cluster.folder / "draft"
-    draft.write_text(op.cluster.file.read_text().replace(f'"{old.address}"', f'"{new.address}"'))
-    draft.rename(op.cluster.file)
     op.stop([host for host in op.left if host.address == new.address])
     op.group[old.place] = new
     op.left.append(old)
-    if new.vacated:
-        op.shaken.add(new)
-    new.vacated = new.copied_vacated = False
+
+
+def edit_the_file(op, old, new):
+    draft = op.cluster.folder / "draft"
+    draft.write_text(op.cluster.file.read_text().replace(f'"{old.address}"', f'"{new.address}"'))
+    draft.rename(op.cluster.file)
+
+
+def name(new):
+    """A newcomer has the present cluster file, which lacks its address."""
+    new.get_file()
+    new.flags = "--name", new.address
 
 
 def copy(op, rng, old, new, bad=False):
@@ -79,16 +82,8 @@ def copy(op, rng, old, new, bad=False):
     new.receive(files)
 
 
-def vacate(op, rng, host):
-    if chance(rng, 0.2):
-        op.run(host, "vacate", syncs=0)
-    for _ in range(rng.choice((1, 1, 2))):
-        promise(op.run(host, "vacate").returncode == 0, f"vacate fails on {host}")
-    host.vacated = host.copied_vacated = True
-
-
 def move_minority(op, rng):
-    """The runbook "Moving data", for replicas that simply rejoin."""
+    """An operator copies directories and edits the file by hand. Those replicas rejoin."""
     olds = some(rng, op.group, most=op.spare_votes())
     news = destinations(op, rng, olds)
     stale = chance(rng, 0.3)
@@ -98,13 +93,11 @@ def move_minority(op, rng):
         thin(op, rng, but=olds)
     op.stop(op.group if stale else olds, rng.choice(STOPS))
     for old, new in zip(olds, news):
-        if chance(rng, 0.7):
-            vacate(op, rng, old)
         bad = chance(rng, 0.4)
         if not stale:
             copy(op, rng, old, new, bad)
-        # An original that was not vacated may run again, and then its copy is stale.
-        (op.markless if old.vacated and not (bad or stale) else op.lost).add(new)
+        op.lost.add(new)
+        edit_the_file(op, old, new)
         take_place(op, old, new)
     op.hand_out_file()
     if chance(rng, 0.5):
@@ -113,129 +106,88 @@ def move_minority(op, rng):
     tidy_up(op, rng)
 
 
-def copy_all(op, rng, olds, news):
-    """Returns the bad copies. `vouch` need not see every flaw, so they are a minority."""
-    bad = []
+def lend(op, olds, news):
+    """Returns the flags of `recover`. A host whose address a new one has takes another."""
+    elsewhere = []
+    for old in olds:
+        op.say(f"lend {old}")
+        if old.address in {new.address for new in news}:
+            elsewhere.append(old.address.replace("127.1.", "127.2."))
+            old.lend("--listen", elsewhere[-1])
+        else:
+            old.lend()
+    return ("--old", ",".join(elsewhere)) if elsewhere else ()
+
+
+def recover_onto(op, rng, olds, news):
+    """Those old hosts are stopped. One place of five may stay silent, and nothing may be lost."""
+    silent = some(rng, olds, most=1) if len(op.group) == 5 and chance(rng, 0.3) else []
     for old, new in zip(olds, news):
-        if chance(rng, 0.8 if old is olds[0] else 0.2) and len(bad) < op.spare_votes():
-            bad.append(new)
-        copy(op, rng, old, new, new in bad)
-    return bad
-
-
-def vouch_all(op, rng, olds, news, doubtful):
-    def settle_in(plan):
-        old, new, syncs, twice = plan
-        vacated = says_vacated and old.vacated
-        if syncs is not None:
-            op.run(new, "vouch", "--yes", syncs=syncs)
-        refusal = op.vouch(new, vacated)
-        if new in doubtful and new in op.markless:
-            new.empty()
-            copy(op, rng, old, new)
-            op.lost.discard(new)
-            refusal = op.vouch(new, vacated)
-        elif new in doubtful:  # What passed may be an earlier copy, which parts from the old mark.
-            old.copied_vacated = False
-        refusal = op.insist(new, refusal, old, vacated)
-        if twice and not refusal:
-            refusal = op.vouch(new, vacated)
-        promise(not refusal, f"vouch refuses a whole copy on {new}: {refusal}")
-
-    says_vacated = chance(rng, 0.6)
-    op.markless.update(news)
-    side_by_side(settle_in, [(old, new, rng.choice((None, some_syncs(rng, new))), chance(rng, 0.2))
-                             for old, new in zip(olds, news)])
-
-
-def call_off(op, rng, olds, news):
-    """The manual allows a vouch for the old copies where they are, which is a move back."""
-    op.say("call the move off")
-    not_vacated = [old for old in olds if not old.vacated]
-    for old, new in zip(olds, news):
-        vacate(op, rng, new)
-        op.left.remove(old)
-        take_place(op, new, old)
+        name(new)
+        take_place(op, old, new)
+    op.shaken.update(news)  # A copy that broke off may be refused.
+    stumble(op, rng, news)
+    lent = [old for old in olds if old not in silent]
+    words = "recover", "--group", 0, places_of(op.group), *lend(op, lent, news)
+    promise(op.wait(lambda: op.hear(op.group)), "the new hosts do not run")
+    if chance(rng, 0.4):
+        op.cut_short(rng.uniform(0, 0.6), *words)
+        if chance(rng, 0.4):
+            op.cut_power(some(rng, op.group), rng)
+            promise(op.wait(lambda: op.hear(op.group)), "the new hosts do not run")
+    for _ in range(rng.choice((1, 1, 2))):
+        done = op.run(*words)
+        promise(done.returncode == 0 and "may be lost" not in done.stdout, f"recover: {done}")
+    op.stop(olds)
     op.hand_out_file()
-    op.lost.clear()
-    op.markless = set(olds)
-    for old, refusal in zip(olds, side_by_side(op.vouch, olds)):
-        if old in not_vacated:
-            refusal = op.insist(old, refusal, old)
-        elif refusal and "were vacated here" in refusal:  # The copies have not been started since.
-            refusal = op.vouch(old, False, "--accept-loss")
-        promise(not refusal, f"vouch refuses the original on {old}: {refusal}")
 
 
 def move_majority(op, rng):
-    """The runbook "Moving data", with `vouch`."""
+    """The runbook "Move a stopped group". Copies are of no use to it, and must do no harm."""
     olds = some(rng, op.group, op.spare_votes() + 1)
     news = destinations(op, rng, olds)
-    if chance(rng, 0.3):  # A first copy while it runs, to keep the pause short.
+    if chance(rng, 0.3):  # A first copy while it runs.
         copy(op, rng, olds[0], news[0])
     # The first one's copy is the likeliest to be bad, and it has sales that these lack.
-    behind = thin(op, rng, but=olds[:1]) if chance(rng, 0.8) else []
+    if chance(rng, 0.8):
+        thin(op, rng, but=olds[:1])
     op.stop(rng.choice((olds, op.group)), rng.choice(STOPS))
-    # A majority of old hosts that are not vacated is beyond the fault model.
-    forgotten = some(rng, olds, most=op.spare_votes()) if chance(rng, 0.3) else []
-    # The order of release 0.3.0's manual.
-    copies_first = "copy-before-vacate" not in LEFT_OUT and chance(rng, 0.5)
-    doubtful = copy_all(op, rng, olds, news) if copies_first else []
-    for old in olds:
-        if old not in forgotten:
-            vacate(op, rng, old)
-            old.copied_vacated = not copies_first
-    if not copies_first:
-        doubtful = copy_all(op, rng, olds, news)
-    op.lost.update(doubtful)
-    for old, new in zip(olds, news):
-        take_place(op, old, new)
-    op.hand_out_file()
-    if chance(rng, 0.2):  # The operator forgets to vouch at first.
-        op.shaken.update(news)
-        op.start(news)
-        time.sleep(rng.uniform(0.2, 1))
-        op.stop(news)
+    for old, new in zip(olds, news) if chance(rng, 0.5) else ():
+        copy(op, rng, old, new, bad=chance(rng, 0.8 if old is olds[0] else 0.2))
     if chance(rng, 0.15):
-        op.cut_power(cut := some(rng, news), rng)
-        doubtful += cut
-    vouch_all(op, rng, olds, news, doubtful)
+        op.cut_power(some(rng, olds + news), rng)
+    op.lost.update(news)
+    recover_onto(op, rng, olds, news)
+    op.lost.clear()
     if chance(rng, 0.15):
-        call_off(op, rng, olds, news)
+        op.say("go back")
+        op.recover()
+        op.stop(news, rng.choice(STOPS))
+        op.left = [host for host in op.left if host not in olds]
         olds, news = news, olds
-    op.vouch_again.update(news)
+        recover_onto(op, rng, olds, news)
     if chance(rng, 0.3):
         boot_old_hosts(op, rng, [old for old, new in zip(olds, news) if old.address != new.address])
-    if chance(rng, 0.8) and behind:
-        op.start([news[0], *(op.group[host.place] for host in behind)])
-        op.linger()
-    stumble(op, rng, news)
     tidy_up(op, rng)
 
 
 def replace_one(op, rng, old):
     new = op.new_host(old.place)
     words = "replace", "--group", 0, "--replica", old.place, new.address
+    if chance(rng, 0.7):  # Or else the new machine is not there yet.
+        name(new)
+        op.hear([new])
     dying = chance(rng, 0.3) and all(host.runs() for host in op.group) and not op.lost
     if chance(rng, 0.4) or dying:
         dead = rng.sample(op.others([old]), op.spare_votes()) if dying else []
         op.stop(dead)
-        op.say(f"replace {old} with {new}, cut short")
-        command = op.cluster.spawn("replace", *words, "--config", op.cluster.file)
-        time.sleep(rng.uniform(0, 0.5 if dying else 0.15))
-        command.kill()
-        command.wait()
+        op.cut_short(rng.uniform(0, 0.5 if dying else 0.15), *words)
         if dying:
             op.expect_sales()
         op.start(dead)
 
-    def replaced():
-        done = op.cluster(*words, check=False)
-        op.say(f"replace {old} with {new}: {done.returncode} {done.stderr.strip()}")
-        return done.returncode == 0
-
     for _ in range(rng.choice((1, 1, 2))):
-        promise(op.wait(replaced), "replace keeps failing")
+        promise(op.wait(lambda: op.run(*words).returncode == 0), "replace keeps failing")
     op.group[old.place] = new
     op.left.append(old)
     op.lost.discard(old)
@@ -266,4 +218,27 @@ def replace(op, rng):
         else:
             replace_one(op, rng, old)
         time.sleep(rng.uniform(0, 0.5))
+    tidy_up(op, rng)
+
+
+def replace_many(op, rng):
+    """The same runbook for any number of places, in one command."""
+    olds = some(rng, op.group)
+    news = [op.new_host(old.place) for old in olds]
+    op.cut_power(some(rng, olds, 0, min(len(olds), op.spare_votes() - 1)), rng)
+    for new in news:
+        name(new)
+    op.hear(news)
+    words = "replace", "--group", 0, *(f"{new.place}={new.address}" for new in news)
+    if chance(rng, 0.4):
+        op.cut_short(rng.uniform(0, 1), *words)
+        op.expect_sales()
+    for _ in range(rng.choice((1, 1, 2))):
+        done = op.run(*words)
+        promise(done.returncode == 0, f"replace fails: {done.stderr}")
+    op.stop(olds, rng.choice(STOPS))
+    for old, new in zip(olds, news):
+        take_place(op, old, new)
+    op.expect_sales()  # The gateway's file is the operator's, but the replicas' are old.
+    op.hand_out_file()
     tidy_up(op, rng)

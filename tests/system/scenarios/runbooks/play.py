@@ -17,7 +17,7 @@ WEIGHTS = {
     stops.outage: 2,
     disks.disks_gone_in_a_power_cut: 2, disks.bad_disks: 4, disks.damaged_states: 1,
     disks.rollback: 3, disks.lost_marks: 2, disks.files_vanish: 2, disks.replaced_segment: 1,
-    moves.move_minority: 3, moves.move_majority: 7, moves.replace: 3,
+    moves.move_minority: 3, moves.move_majority: 7, moves.replace: 3, moves.replace_many: 2,
     backups.backup: 1, backups.restore: 3, backups.deploy_again: 2,
 }
 

@@ -5,9 +5,8 @@ import time
 
 from runbooks.hosts import files_in
 
-# `run_runbooks.py --with NAME` puts one in. The first hits row 28 of docs/known-issues.md, and the
-# second departs from the manual, so `vouch` may refuse a whole copy.
-LEFT_OUT = {"every-state-damaged", "copy-before-vacate"}
+# `run_runbooks.py --with NAME` puts one in. This one hits row 28 of docs/known-issues.md.
+LEFT_OUT = {"every-state-damaged"}
 STOPS = signal.SIGKILL, signal.SIGTERM
 
 
@@ -32,7 +31,7 @@ def thin(op, rng, but=()):
 
 
 def some_syncs(rng, host):
-    """A start or a vouch first syncs each file and folder, and its own work comes after."""
+    """A start first syncs each file and folder, and its own work comes after."""
     first = len(files_in(host.data)) + len(host.data.parents) if chance(rng, 0.8) else 0
     return first + rng.randrange(rng.choice((15, 50)))
 

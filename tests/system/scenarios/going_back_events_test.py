@@ -1,0 +1,151 @@
+"""Group 0 goes back to machines that it has left, while events move between groups."""
+
+import scenario
+from machines import (Machine, bring_up, hold, move_by_recover, places_of, promise_the_sale,
+                      recover, recover_with_loss, sell, start_and_hear, stop)
+from rig import Cluster
+from scenario import eventually, promise
+
+
+def with_gala_in_group_0(groups=2):
+    cluster = Cluster.init(groups, 3, log_bytes=16 << 20, balance="off")
+    old = [Machine(cluster, place) for place in range(3)]
+    for machine in old:
+        cluster.data(0, machine.place).rename(machine.data)
+        for group in range(1, groups):
+            cluster.start(group, machine.place)
+    bring_up(*old)
+    cluster.wait_ready()
+    create(cluster, "gala", group=0)
+    return cluster, old
+
+
+def create(cluster, name, group):
+    return cluster.json("event", "create", name, "--grid", "1x1x50", "--group", group,
+                        "--timeout", "60s")
+
+
+def move_gala(cluster, to):
+    cluster("event", "move", "gala", "--to", to, "--timeout", "60s")
+
+
+def lose(cluster, old, work):
+    """Group 0 does the work on new machines, which are then lost. The old ones run again."""
+    stop(*old)
+    new = move_by_recover(cluster, old, range(3))
+    work()
+    stop(*new)
+    start_and_hear(*old)
+
+
+def go_back(cluster, old):
+    done = recover_with_loss(cluster, places_of(old))
+    cluster.wait_ready()
+    return done
+
+
+def promise_one_seller(cluster, web, old):
+    """The gateway remembers where the event went, and a new caller asks group 0."""
+    seats = [{"section": "S1", "row": "1", "seat": "7"}]
+    eventually(lambda: web("POST", "/v1/events/gala/holds", {"buyer": "2", "seats": seats},
+                           key="seat-7")[0] == 201, "a hold through the gateway")
+    for seat in 3, 7:
+        for caller in {}, old[0].as_a_stale_caller():
+            promise("conflict" in hold(cluster, seat, **caller).stdout, f"seat {seat} sold twice")
+    cluster("backup", "saved")
+
+
+def give_gala_away(groups, last_steps):
+    cluster, old = with_gala_in_group_0(groups)
+    web = cluster.gateway()
+
+    def work():
+        move_gala(cluster, to=1)
+        last_steps(cluster)
+        sell(cluster)
+        eventually(lambda: web("GET", "/v1/events/gala/availability")[0] == 200, "the gateway")
+
+    lose(cluster, old, work)
+    go_back(cluster, old)
+    promise_one_seller(cluster, web, old)
+
+
+def test_an_event_that_the_lost_machines_gave_away_has_one_seller():
+    give_gala_away(2, lambda cluster: None)
+
+
+def test_so_it_has_if_it_left_through_a_group_that_has_retired():
+    give_gala_away(3, lambda cluster: (move_gala(cluster, to=2), cluster("group", "retire", 1)))
+
+
+def test_an_event_that_left_before_the_replicas_moved_keeps_its_sale():
+    cluster, old = with_gala_in_group_0()
+    move_gala(cluster, to=1)
+    sell(cluster)
+    lose(cluster, old, lambda: None)
+    go_back(cluster, old)
+    promise_the_sale(cluster)
+
+
+def test_the_group_sells_nothing_until_a_silent_one_has_answered():
+    cluster, old = with_gala_in_group_0()
+    lose(cluster, old, lambda: (move_gala(cluster, to=1), sell(cluster)))
+    cluster.stop(*((1, replica) for replica in range(3)))
+    recovering = cluster.spawn("recover", "recover", "-c", cluster.file, "-g", 0, places_of(old),
+                               "--accept-loss")
+    eventually(lambda: "group 1" in (cluster.folder / "recover.out").read_text(), "its name")
+    promise(hold(cluster, timeout="2s").returncode != 0, "the seat was held again")
+    recovering.kill()
+    for replica in range(3):
+        cluster.start(1, replica)
+    recover(cluster, places_of(old), "--accept-loss")
+    promise_the_sale(cluster)
+
+
+def test_the_catalogue_learns_of_an_event_that_the_lost_machines_created_elsewhere():
+    cluster, old = with_gala_in_group_0()
+    created = []
+
+    def work():
+        created.append(create(cluster, "matinee", group=1)["event"])
+        cluster.sell("matinee", 1)
+
+    lose(cluster, old, work)
+    go_back(cluster, old)
+    promise([create(cluster, "matinee", group=1)["event"]] == created, "its seats exist twice")
+    cluster("order", "matinee", "--reference", "buyer-1")
+    cluster("backup", "saved")
+
+
+def test_an_event_that_came_to_the_lost_machines_is_reported():
+    cluster, old = with_gala_in_group_0()
+    event = create(cluster, "gala", group=0)["event"]
+    move_gala(cluster, to=1)
+    sell(cluster)
+    lose(cluster, old, lambda: move_gala(cluster, to=0))
+    report = go_back(cluster, old).stdout
+    promise(event in report, f"nothing tells of the event: {report}")
+    answer = hold(cluster).stdout  # Group 1 may or may not have erased its copy by then.
+    promise("conflict" in answer or "event_archived" in answer, answer)
+    cluster("backup", "saved")
+
+
+def test_an_event_that_went_to_a_group_which_the_file_lacks_has_one_seller():
+    cluster, old = with_gala_in_group_0()
+    web = cluster.gateway()
+
+    def work():
+        cluster("add-group", "127.1.2.1:10200")
+        cluster.start(2, 0)
+        eventually(lambda: cluster("event", "move", "gala", "--to", 2, check=False).returncode == 0,
+                   "the move")
+        sell(cluster)
+
+    lose(cluster, old, work)
+    go_back(cluster, old)  # The old machines' files lack group 2.
+    for machine in old:
+        machine.get_file()
+    promise_one_seller(cluster, web, old)
+
+
+scenario.main()
