@@ -4,89 +4,124 @@
 #include <gtest/gtest.h>
 
 #include "tessera/frontends/gateway/routes.h"
-#include "tessera/host/http/backlog.h"
 
 namespace tessera::gateway {
 namespace {
 
 struct Transport {
-  bool alone = false;  // As in http::Backlog::overdue.
-  Duration answer_cost{};
-  Duration refusal_cost{};
+  Duration reading_cost{};
+  Duration answer_cost{};   // With its reading.
+  Duration refusal_cost{};  // With its reading.
 };
-constexpr Transport kOverHttp1{true, Duration(40), Duration(20)};
-constexpr Transport kOverHttp2{false, Duration(20), Duration(6)};
-constexpr Transport kInBatches{false, Duration(20), Duration(2)};
+constexpr Transport kOverHttp1{Duration(8), Duration(40), Duration(20)};
+constexpr Transport kOverHttp2{Duration(4), Duration(20), Duration(6)};
+constexpr Transport kInBatches{Duration(1), Duration(20), Duration(2)};
 
-// One thread that gets holds at an even pace, for five seconds.
+// One thread that gets calls at an even pace for five seconds, and half its capacity after that.
+// It takes turns as the server's does: it reads for at most 4 ms, works, and writes the answers.
 class Rush {
  public:
-  Rush(Transport transport, int times_the_capacity) : transport_(transport) {
-    for (Duration next{}; spent_ < kLength;) {
-      for (; next <= spent_; next += transport.answer_cost / times_the_capacity)
-        backlog_.join(std::make_shared<Hold>(*this, next));
-      if (backlog_.empty()) spent_ = next;
-      backlog_.run_slice();
+  // Of every hundred calls, so many are purchases.
+  Rush(Transport transport, int times_the_capacity, int purchases = 0) : transport_(transport) {
+    for (int calls = 0; spent_ < kLength + 2s;) {
+      for (const Duration end = spent_ + 4ms; next_ <= spent_ && spent_ < end; ++calls) {
+        const Urgency urgency = calls % 100 < purchases ? Urgency::kPurchase : Urgency::kUsual;
+        spent_ += transport.reading_cost;
+        const Sent call{next_, urgency};
+        triage_.has_time_for(urgency) ? triage_.add(urgency, call) : refuse(call);
+        next_ += next_ < kLength ? transport.answer_cost / times_the_capacity
+                                 : 2 * transport.answer_cost;
+      }
+      triage_.work();
+      spent_ += std::exchange(owed_, {});
+      if (triage_.empty()) spent_ = std::max(spent_, next_);
     }
   }
 
   [[nodiscard]] int64_t percent_of_capacity() const { return 100 * answering_ / kLength; }
-  [[nodiscard]] Duration longest_wait() const { return longest_wait_; }
+
+  Duration longest_wait{};
+  Duration longest_answer{};
+  Duration longest_purchase{};
+  Duration calm_after{};  // From the end of the rush until the last call that was refused or slow.
+  int refusals = 0;
 
  private:
   static constexpr Duration kLength = 5s;
 
-  class Hold final : public http::Backlog::Member {
-   public:
-    Hold(Rush& rush, Duration sent) : rush_(rush), sent_(sent) {}
-    void take_turn() override { rush_.serve(sent_); }
-
-   private:
-    Rush& rush_;
-    Duration sent_;
+  struct Sent {
+    Duration time;
+    Urgency urgency;
   };
 
-  void serve(Duration sent) {
-    backlog_.on_read(kKiB);
-    head_.overdue = backlog_.overdue(transport_.alone);
-    if (refusal_if_overdue(route_, head_) != nullptr) {
-      spent_ += transport_.refusal_cost;
-    } else {
-      spent_ += transport_.answer_cost;
-      answering_ += transport_.answer_cost;
-    }
-    longest_wait_ = std::max(longest_wait_, spent_ - sent);
+  void serve(Sent call) {
+    const Duration left = transport_.answer_cost - transport_.reading_cost;
+    spent_ += left / 3;
+    owed_ += left - left / 3;
+    if (call.time < kLength && spent_ < kLength + 1ms) answering_ += transport_.answer_cost;
+    const Duration wait = spent_ + owed_ - call.time;
+    longest_answer = std::max(longest_answer, wait);
+    if (call.urgency == Urgency::kPurchase) longest_purchase = std::max(longest_purchase, wait);
+    end(wait, wait > 10ms);
+  }
+
+  void refuse(Sent call) {
+    EXPECT_NE(call.urgency, Urgency::kPurchase);
+    spent_ += transport_.refusal_cost - transport_.reading_cost;
+    ++refusals;
+    end(spent_ - call.time, true);
+  }
+
+  void end(Duration wait, bool troubled) {
+    longest_wait = std::max(longest_wait, wait);
+    if (troubled) calm_after = spent_ - kLength;
   }
 
   const Transport transport_;
-  const Route& route_ =
-      *match("POST", std::to_array<std::string_view>({"v1", "events", "gala", "holds"})).route;
-  http::Request head_;
   Duration spent_{};
+  Duration next_{};
+  Duration owed_{};
   Duration answering_{};
-  Duration longest_wait_{};
-  http::Backlog backlog_{{[this] { return Instant(spent_); }, [this] { return spent_; }}};
+  Triage<Sent> triage_{{[this] { return Instant(spent_); }, [this] { return spent_; }},
+                       [this](Sent call) { serve(call); },
+                       [this](Sent call) { refuse(call); }};
 };
 
 TEST(Overload, AtItsCapacityAThreadAnswersEveryCallAtOnce) {
   for (const Transport& transport : {kOverHttp1, kOverHttp2, kInBatches}) {
     const Rush rush(transport, 1);
     EXPECT_EQ(rush.percent_of_capacity(), 100);
-    EXPECT_EQ(rush.longest_wait(), transport.answer_cost);
+    EXPECT_EQ(rush.refusals, 0);
+    EXPECT_EQ(rush.longest_wait, transport.answer_cost);
   }
 }
 
 TEST(Overload, AtTwiceItsCapacityBatchesKeepMostAnswersAndHearPromptly) {
   const Rush rush(kInBatches, 2);
   EXPECT_GE(rush.percent_of_capacity(), 85);
-  EXPECT_LT(rush.longest_wait(), 100ms);
+  EXPECT_LT(rush.longest_wait, 100ms);
 }
 
-// A known issue. To tell all the excess would take the whole thread, so most of it queues.
-TEST(Overload, AtTwiceItsCapacityHttp1IsExpectedToWaitSeconds) {
+TEST(Overload, PurchasesDoNotNoticeARushAndAllIsCalmSoonAfterIt) {
+  for (const Transport& transport : {kOverHttp1, kOverHttp2, kInBatches}) {
+    const Rush rush(transport, 2, /*purchases=*/5);
+    EXPECT_LT(rush.longest_purchase, 20ms);
+    EXPECT_LT(rush.longest_answer, 100ms);
+    EXPECT_LT(rush.calm_after, 1s);
+  }
+}
+
+TEST(Overload, NoFloodStopsTheSale) {
+  for (const Transport& transport : {kOverHttp1, kOverHttp2, kInBatches})
+    EXPECT_GE(Rush(transport, 10).percent_of_capacity(), 10);
+}
+
+// A known issue. A refusal costs half an answer, so to tell all the excess takes the whole thread.
+TEST(Overload, AtTwiceItsCapacityHttp1IsExpectedToLoseMostAnswers) {
   const Rush rush(kOverHttp1, 2);
-  EXPECT_GT(rush.longest_wait(), 2s);
-  EXPECT_GE(rush.percent_of_capacity(), 80);
+  EXPECT_LT(rush.percent_of_capacity(), 50);
+  EXPECT_GE(rush.percent_of_capacity(), 10);
+  EXPECT_GT(rush.longest_wait, 100ms);
 }
 
 // A known issue. The excess hears promptly, but its refusals take the time of answers.
@@ -94,7 +129,23 @@ TEST(Overload, AtTwiceItsCapacityHttp2IsExpectedToLoseAnswers) {
   const Rush rush(kOverHttp2, 2);
   EXPECT_LT(rush.percent_of_capacity(), 65);
   EXPECT_GE(rush.percent_of_capacity(), 50);
-  EXPECT_LT(rush.longest_wait(), 100ms);
+  EXPECT_LT(rush.longest_wait, 100ms);
+}
+
+TEST(Overload, PurchasesGoBeforeReleasesAndThoseBeforeHolds) {
+  const auto urgency = [](std::vector<std::string_view> path) {
+    path.insert(path.begin(), {"v1", "events", "gala", "holds"});
+    return urgency_of(*match("POST", path).route).value();
+  };
+  std::string order;
+  Triage<char> triage(
+      {[] { return Instant(); }, [] { return Duration(); }}, [&](char call) { order += call; },
+      [](char) { FAIL(); });
+  triage.add(urgency({}), 'h');
+  triage.add(urgency({"hold_1", "release"}), 'r');
+  triage.add(urgency({"hold_1", "purchase"}), 'p');
+  triage.work();
+  EXPECT_EQ(order, "prh");
 }
 
 }  // namespace

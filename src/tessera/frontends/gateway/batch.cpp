@@ -103,7 +103,6 @@ class Item final : public http::Exchange {
       throw json::Error("only an operation that takes and gives JSON can be in a batch");
     if (!batch_->exchange->take_place(terms_.rank))
       return finish(handler().describe(http::Fault::kTooManyConnections)), false;
-    if (terms_.if_overdue != nullptr) return finish(*terms_.if_overdue), false;
     if (item.body.size() > terms_.max_body_bytes)
       return finish(handler().describe(http::Fault::kBodyTooLarge)), false;
     request_.body_claim = http::Claim(terms_.room);
@@ -148,7 +147,6 @@ class Item final : public http::Exchange {
     request_.shares_connection = true;
     request_.authorization = whole.authorization;
     request_.arrived = whole.arrived;
-    request_.overdue = whole.overdue;
   }
 
   // HTTP drops the blanks around a value, and a retry may come alone.

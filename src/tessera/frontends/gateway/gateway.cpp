@@ -141,7 +141,6 @@ http::Admission terms_of(const Match& found, const http::Request& head, Rooms& r
   const Route& route = *found.route;
   http::Admission terms{.operation = found.operation};
   terms.calls = &rooms.calls;
-  terms.if_overdue = refusal_if_overdue(route, head);
   if (route.role == Role::kAnyone) {
     terms.room = &rooms.crowd;
     return terms;
@@ -173,6 +172,22 @@ bool make_room_for_query(Call& call) {
     throw json::Error("the query has too many parameters");
   call.query_claim = http::Claim(&call.services.rooms.uploads);
   return call.query_claim.grow_to(count * kParameterBytes);
+}
+
+void begin_call(const SharedCall& call) {
+  const http::Request& request = call->exchange->request();
+  try {
+    if (!make_room_for_query(*call))
+      return call->exchange->respond(to_response(problem_of(http::Fault::kNoRoom)));
+    if (call->is_write() && request.idempotency_key) call->key = read_key(*request.idempotency_key);
+  } catch (const json::Error& error) {
+    return call->exchange->respond(to_response(problem_of(error.status(), error.what())));
+  }
+  call->route.serve(call);
+}
+
+void refuse_call(const SharedCall& call) {
+  call->exchange->respond(no_time_for(call->exchange->request()));
 }
 
 class Handler final : public http::Handler {
@@ -237,8 +252,10 @@ class Handler final : public http::Handler {
     Target& target = target_;
     Match& found = found_;
     if (found.route == nullptr) return exchange->respond(*find_public(target));
-    if (const http::Response* refusal = refusal_if_overdue(*found.route, request))
-      return exchange->respond(*refusal);
+    const std::optional<Urgency> urgency = urgency_of(*found.route);
+    if (urgency ? !triage_.has_time_for(*urgency)
+                : triage_.is_pressed() && is_new_viewer(*found.route, request))
+      return exchange->respond(no_time_for(request));
     if (bearer_.role == Role::kOperator && found.route->method != "GET" &&
         scope_of(*found.route) != config::Scope::kSell)
       log_write(*bearer_.token, request);
@@ -246,20 +263,12 @@ class Handler final : public http::Handler {
     auto call = std::make_shared<Call>(Call{services_, *found.route, std::move(exchange),
                                             std::move(found.reference), std::move(found.item),
                                             std::move(target.query), operation_of(request)});
-    bool has_room = false;
-    attempt(
-        call, false,
-        [&] {
-          has_room = make_room_for_query(*call);
-          if (call->is_write() && request.idempotency_key) {
-            call->key = read_key(*request.idempotency_key);
-          }
-        },
-        [&] {
-          has_room ? call->route.serve(call)
-                   : call->exchange->respond(describe(http::Fault::kNoRoom));
-        });
+    urgency ? triage_.add(*urgency, std::move(call)) : begin_call(call);
   }
+
+  [[nodiscard]] bool has_work() const override { return !triage_.empty(); }
+  [[nodiscard]] bool is_pressed() const override { return triage_.is_pressed(); }
+  void work() override { triage_.work(); }
 
   http::Response describe(http::Fault fault) override { return to_response(problem_of(fault)); }
 
@@ -290,6 +299,7 @@ class Handler final : public http::Handler {
   Feeds feeds_;
   SeatMaps seat_maps_;
   Services services_;
+  Triage<SharedCall> triage_{real_clocks(), begin_call, refuse_call};
   // The request that was admitted last, which is nearly always the one that is handled next.
   const http::Request* admitted_ = nullptr;
   Target target_;

@@ -94,7 +94,7 @@ void Connection::on_ready(Readiness readiness) {
 
 void Connection::take_turn() {
   // Callers who wait open more connections, whose handshakes would make them wait longer.
-  if (state_ == State::kStarting && site_.backlog.is_pressed()) {
+  if (state_ == State::kStarting && site_.tls && site_.handler->is_pressed()) {
     if (std::exchange(put_off_, true)) return;
     return site_.backlog.defer([self = shared_from_this()] {
       self->put_off_ = false;
@@ -147,7 +147,6 @@ void Connection::choose_protocol() {
 
 std::string_view Connection::receive(size_t bytes) {
   const size_t size = stream_->read({site_.input.data(), bytes});
-  site_.backlog.on_read(size);
   return {site_.input.data(), size};
 }
 

@@ -25,7 +25,7 @@ struct Site {
   std::function<void()> on_gone;
   Handler* handler = nullptr;
   std::unordered_map<Places::Ticket, std::shared_ptr<Connection>> open;
-  Backlog backlog{Backlog::real_clocks()};
+  Backlog backlog;
   // Most requests are read, and most answers written, in one go. Only what is left over is copied
   // to its connection, so these stay in the cache.
   std::string input = std::string(kBodyReadBytes, 0);

@@ -91,8 +91,6 @@ struct Admission {
   // Sent in place of a 429 or a 504, for a caller that would take those as final.
   const Response* try_later = nullptr;
   Room* calls = nullptr;  // For the rest of it, if it shares its connection with other requests.
-  // The answer that Request::overdue has earned it. It may be given at once, to spare the body.
-  const Response* if_overdue = nullptr;
   // It carries other requests, and only they say whether it reads or writes. So `rank` gets its
   // connection no place, and the handler calls Exchange::take_place for each of them.
   bool is_batch = false;
@@ -112,6 +110,12 @@ class Handler {
   // Sees the head alone, and may refuse the request.
   virtual std::variant<Admission, Response> admit(const Request& head) = 0;
   virtual void handle(std::shared_ptr<Exchange> exchange) = 0;
+  // `handle` may put a request off, so that all others can be read first. `work` then goes on with
+  // some, in turn with the thread's reading, for as long as it has any.
+  [[nodiscard]] virtual bool has_work() const { return false; }
+  virtual void work() {}
+  // It refuses requests for want of processor time.
+  [[nodiscard]] virtual bool is_pressed() const { return false; }
   virtual Response describe(Fault fault) = 0;
   // Sees each answer as it is written. The operation is 0 for a request that was not admitted.
   virtual void count(size_t /*operation*/, const Response& /*answer*/, Duration /*wait*/) {}

@@ -195,7 +195,6 @@ class Http1 final : public Protocol, public Exchange {
     if (!whole) return;
     unparsed_ = !input_.empty();
     enter(State::kHandling, kNever);
-    request_.overdue = site_.backlog.overdue(request_.body.size() <= kSmallBytes);
     site_.handler->handle(shared());
   }
 

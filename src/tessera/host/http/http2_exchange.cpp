@@ -5,13 +5,6 @@
 #include <charconv>
 
 namespace tessera::http {
-namespace {
-
-// A caller who is behind sends in bursts on many connections, so each shows only a part of the
-// wait.
-constexpr int kHiddenWait = 4;
-
-}  // namespace
 
 Http2Exchange::Http2Exchange(Carrier& carrier, int32_t id)
     : carrier_(carrier),
@@ -44,7 +37,6 @@ bool Http2Exchange::on_head_end(bool has_body, bool alone) {
   if (state_ != State::kHead) return false;
   state_ = State::kBody;
   framing_.open_ended = has_body && !framing_.length;
-  request_.overdue = kHiddenWait * site_.backlog.overdue(/*alone=*/false);
   std::optional<Response> refusal =
       head_bytes_ > kMaxHeadBytes ? site_.handler->describe(Fault::kHeadTooLarge)
       : !head_.finish()           ? site_.handler->describe(Fault::kMalformed)
@@ -55,7 +47,6 @@ bool Http2Exchange::on_head_end(bool has_body, bool alone) {
   if (roomless_ && ++carrier_.roomless > Carrier::kMaxRoomless)
     return reset(NGHTTP2_REFUSED_STREAM), false;
   if (refusal) return respond(std::move(*refusal)), true;
-  if (terms_.if_overdue != nullptr) return respond(*terms_.if_overdue), true;
   if (framing_.length) request_.body.reserve(*framing_.length + kBodyPadding);
   set_deadline(request_.arrived + site_.time_for(framing_.most_bytes(terms_)));
   if (expects_invitation_ && has_body) {
@@ -80,8 +71,6 @@ void Http2Exchange::on_request_end() {
   if (state_ != State::kBody) return;
   state_ = State::kHandling;
   deadline_ = kNever;
-  // Any but a large one has been judged by its head.
-  if (request_.body.size() > kSmallBytes) request_.overdue = site_.backlog.overdue(/*alone=*/false);
   site_.handler->handle(shared_from_this());
 }
 

@@ -31,8 +31,6 @@ struct Request {
   bool shares_connection = false;  // With other requests, as a stream of HTTP/2 does.
   std::string body;
   Instant arrived;  // When its first bytes were read.
-  // While its thread is short of processor time: how long it has waited to be read. Otherwise 0.
-  Duration overdue{};
   Claim body_claim;
 
   // Whether an earlier try may have taken effect.

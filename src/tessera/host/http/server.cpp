@@ -98,8 +98,9 @@ class Worker {
       pthread_setname_np(pthread_self(), "http");
       net::sharpen_timers();
       while (!stopping_) {
-        loop_.wait(site_.backlog.empty() ? kNever : Instant());
+        loop_.wait(site_.backlog.empty() && !handler_->has_work() ? kNever : Instant());
         site_.backlog.run_slice();
+        handler_->work();
         // A call is sent, its reply is taken, and its answer is written, each by a task.
         for (int step = 0; step < 3; ++step) loop_.run_tasks();
       }
