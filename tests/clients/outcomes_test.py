@@ -186,6 +186,17 @@ class Outcomes(unittest.TestCase):
                     self.assertEqual(len(gateway.items), tries)
 
     @for_each_kind
+    def test_retries_do_not_feed_a_rush_but_a_purchase_gets_all_of_its(self, kind: str) -> None:
+        with scripted(SHED) as gateway, start(kind, gateways=gateway.url, token="t") as client:
+            began = time.monotonic()
+            client.send(*[("createHold", ["gala"], {"buyer": 1})] * 600,
+                        ("purchaseHold", ["gala", "hold_1"], {}))
+            self.assertEqual({got["code"] for got in client.receive()}, {"overloaded"})
+            holds = sum(item["path"].endswith("/holds") for item in gateway.items)
+            self.assertIn(holds - 600, range(100, 101 + int(10 * (time.monotonic() - began))))
+            self.assertEqual(len(gateway.items) - holds, 3)
+
+    @for_each_kind
     def test_silence(self, kind: str) -> None:
         with scripted("silence", DONE, "silence") as gateway:
             with start(kind, gateways=gateway.url, token="t", timeout=4) as client:

@@ -4,6 +4,7 @@ import random
 from time import monotonic
 from typing import Any, Protocol
 
+from ._budget import RetryBudget
 from ._errors import NotDone, TesseraError, Trouble, Unknown, no_answer
 from ._request import Request, to_json
 
@@ -15,7 +16,7 @@ LONGEST_PAUSE_S = 1
 
 def is_passing(problem: Trouble) -> bool:
     """Whether waiting may mend it."""
-    if problem["code"] == "payload_damaged":  # It has the status of overload, but lasts.
+    if problem["code"] == "payload_damaged":  # No retry mends it.
         return False
     status = problem.get("status")
     return status is None or status in (408, 429) or status >= 500
@@ -87,7 +88,7 @@ class Call:
             if "position" in problem and self.key:
                 self._in_doubt = False
 
-    def wants_retry(self, overload_retries: int) -> bool:
+    def wants_retry(self, overload_retries: int, budget: RetryBudget) -> bool:
         """Overload must end when its cause does, so a call that is shed soon gives up."""
         if not is_passing(self._problem):
             return False
@@ -95,7 +96,11 @@ class Call:
         if self._problem.get("status") != 429 or must_settle:
             return True
         self._sheds += 1
-        return self._sheds <= overload_retries
+        return self._sheds <= overload_retries and (self.is_on_hold() or budget.spend())
+
+    def is_on_hold(self) -> bool:
+        """Someone who has a hold waits for it."""
+        return "/holds/" in self.request.route.path
 
     def may_go_elsewhere(self, gateways: int) -> bool:
         """If two gateways are overloaded, all may be, and asking each would multiply their load."""

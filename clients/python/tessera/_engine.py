@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from time import monotonic
 from typing import Any
 
+from ._budget import RetryBudget
 from ._call import Call, Waiter, pause_s
 from ._errors import CLOSED, Trouble
 from ._gateways import Address, Exchange, Gateway, Gateways
@@ -14,7 +15,7 @@ from ._http import BROKEN
 from ._keys import MAX_EVENTS, Keys
 from ._request import Request, T
 
-# Of all open calls. Further ones are refused at once.
+# Of all open calls. Further ones are refused at once, but calls on a hold get twice the room.
 MAX_OPEN_BYTES = 64 << 20
 # With each call's overhead, this also keeps a batch under the gateway's 1,000 items.
 MAX_BATCH_BYTES = 512 << 10
@@ -57,6 +58,7 @@ class Engine:
         self.closing = False
         self._gateways = Gateways(settings.pools, self._spawn)
         self._keys = Keys()
+        self._budget = RetryBudget()
         self._groups: dict[str, int] = {}
         self._lanes: dict[int | None, Lane] = {}
         self._open: set[Call] = set()
@@ -69,9 +71,8 @@ class Engine:
         return Call(request, key, request.timeout or self.settings.timeout, waiter)
 
     def submit(self, call: Call) -> None:
-        # Someone who has a hold waits for it, so those calls get twice the room.
         if self.closing or self._open_bytes > MAX_OPEN_BYTES and (
-                self._open_bytes > 2 * MAX_OPEN_BYTES or "/holds/" not in call.request.route.path):
+                self._open_bytes > 2 * MAX_OPEN_BYTES or not call.is_on_hold()):
             call.missed(CLOSED if self.closing else FULL, False)
             return call.waiter.set_exception(call.error())
         self._open.add(call)
@@ -130,7 +131,7 @@ class Engine:
     def _retry(self, call: Call, retry_after: int | None = None, elsewhere: bool = False) -> None:
         """`elsewhere` says that another gateway may take what this one never will."""
         untried = elsewhere and call.may_go_elsewhere(len(self._gateways.all))
-        if not untried and not call.wants_retry(self.settings.overload_retries):
+        if not untried and not call.wants_retry(self.settings.overload_retries, self._budget):
             return self._give_up(call)
         pause = pause_s(call.tries, None if untried else retry_after)
         if monotonic() + pause >= call.deadline:
@@ -243,6 +244,8 @@ class Engine:
             if len(self._groups) >= MAX_EVENTS:
                 self._groups.clear()
             self._groups[call.request.home] = group
+        if done or "position" in body:
+            self._budget.earn()
         if done:
             if self._end(call):
                 call.waiter.set_result(body)

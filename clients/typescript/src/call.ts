@@ -1,4 +1,5 @@
 // One request over all its tries: whether to try again, and what the tries prove together.
+import type {RetryBudget} from './budget';
 import {noAnswer, NotDone, TesseraError, Trouble, Unknown} from './errors';
 import type {Request} from './request';
 
@@ -9,7 +10,7 @@ const LONGEST_PAUSE_MS = 1000;
 
 /** Whether waiting may mend it. */
 export function isPassing({code, status}: Trouble): boolean {
-  if (code === 'payload_damaged') return false;  // It has the status of overload, but lasts.
+  if (code === 'payload_damaged') return false;  // No retry mends it.
   return status === undefined || status === 408 || status === 429 || status >= 500;
 }
 
@@ -79,10 +80,16 @@ export class Call {
   }
 
   /** Overload must end when its cause does, so a call that is shed soon gives up. */
-  wantsRetry(overloadRetries: number): boolean {
+  wantsRetry(overloadRetries: number, budget: RetryBudget): boolean {
     if (!isPassing(this.problem!)) return false;
     const mustSettle = this.inDoubt && this.request.key === undefined;
-    return this.problem!.status !== 429 || mustSettle || this.sheds++ < overloadRetries;
+    if (this.problem!.status !== 429 || mustSettle) return true;
+    return this.sheds++ < overloadRetries && (this.isOnHold() || budget.spend());
+  }
+
+  /** Someone who has a hold waits for it. */
+  isOnHold(): boolean {
+    return this.request.route.path[1] === '/holds/';
   }
 
   /** If two gateways are overloaded, all may be, and asking each would multiply their load. */

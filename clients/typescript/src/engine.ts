@@ -1,4 +1,5 @@
 // Carries calls to gateways, in batches, until each has an outcome or its time is up.
+import {RetryBudget} from './budget';
 import {batchOf, Call, pauseMs} from './call';
 import {CLOSED, Trouble} from './errors';
 import {Exchange, Gateway, Gateways, linesOf, problemOf, textOf} from './gateways';
@@ -6,7 +7,7 @@ import {parse} from './json';
 import {Keys, MAX_EVENTS} from './keys';
 import type {Request} from './request';
 
-// Of all open calls. Further ones are refused at once.
+// Of all open calls. Further ones are refused at once, but calls on a hold get twice the room.
 const MAX_OPEN_BYTES = 64 << 20;
 // With each call's overhead, this also keeps a batch under the gateway's 1,000 items.
 const MAX_BATCH_BYTES = 512 << 10;
@@ -35,6 +36,7 @@ interface Lane {
 export class Engine {
   closing?: Promise<void>;
   private readonly keys = new Keys();
+  private readonly budget = new RetryBudget();
   private readonly groups = new Map<string, number>();
   private readonly lanes = new Map<number | undefined, Lane>();
   // A Set's discarded tables would keep ended calls from the young generation's collector.
@@ -49,8 +51,7 @@ export class Engine {
   submit(request: Request, resolve: (answer: any) => void, reject: (error: Error) => void): void {
     const key = request.route.keyed ? request.key ?? this.keys.next(request.home) : undefined;
     const call = new Call(request, key, request.timeoutMs ?? this.timeoutMs, resolve, reject);
-    // Someone who has a hold waits for it, so those calls get twice the room.
-    if (this.closing || this.openBytes > MAX_OPEN_BYTES * (request.route.path[1] === '/holds/' ? 2 : 1)) {
+    if (this.closing || this.openBytes > MAX_OPEN_BYTES * (call.isOnHold() ? 2 : 1)) {
       call.missed(this.closing ? CLOSED : FULL, false);
       return reject(call.error());
     }
@@ -95,7 +96,7 @@ export class Engine {
   /** `elsewhere` says that another gateway may take what this one never will. */
   private retry(call: Call, retryAfterS?: number, elsewhere = false): void {
     const untried = elsewhere && call.mayGoElsewhere(this.gateways.all.length);
-    if (!untried && !call.wantsRetry(this.overloadRetries)) return this.giveUp(call);
+    if (!untried && !call.wantsRetry(this.overloadRetries, this.budget)) return this.giveUp(call);
     const pause = pauseMs(call.tries, untried ? 0 : retryAfterS);
     if (performance.now() + pause >= call.deadline) return this.giveUp(call);
     setTimeout(() => call.slot >= 0 && this.dispatch(call), pause);
@@ -225,6 +226,7 @@ export class Engine {
       if (this.groups.size >= MAX_EVENTS) this.groups.clear();
       this.groups.set(home, group);
     }
+    if (done || body.position !== undefined) this.budget.earn();
     if (done) {
       if (this.end(call)) call.resolve(body);
     } else if (TURNED_AWAY.includes(body.code)) {
