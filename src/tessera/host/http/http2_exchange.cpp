@@ -189,7 +189,7 @@ void Http2Exchange::add_output(SharedText text) {
 size_t Http2Exchange::copy_output(std::span<uint8_t> into) {
   for (size_t copied = 0;;) {
     const size_t size = std::min(unsent_.size(), into.size() - copied);
-    std::ranges::copy(bytes_of(unsent_).first(size), into.data() + copied);
+    std::copy_n(bytes_of(unsent_).data(), size, into.data() + copied);
     unsent_.remove_prefix(size);
     copied += size;
     if (!unsent_.empty() || waiting_.empty()) return copied;
