@@ -130,3 +130,23 @@ Ten gateways answered 400,000 a second in batches on 7.1 to 7.5 cores for 10 s, 
 With 2,000 callers' lone calls over shared HTTP/2 connections, thirteen answered 361,000 to 397,000 on 12 cores, at a p99 of 161 ms at best. The generator fell behind, so those runs are void.
 
 `scripts/bench-clients --kill --seconds 5` made 25,000 to 28,000 calls a second from Node, at 19 to 22 µs of its core each, so the core was half idle. Python made 18,000 to 23,000 with asyncio and 14,600 to 16,700 with threads. No call failed or was doubled.
+
+## Purchases first
+
+The rules above judged a request by how long its connection had been busy, with a fudge for each transport. Purchases were never refused, but they waited in the kernel with everything else.
+Now a thread reads for up to 4 ms, queues what it has read by urgency, and serves for 0.4 ms. The queue is so in the open, and one rule serves all three transports.
+
+Two versions were tried, on a machine at a load of 10 to 20, in single runs of 3 s. Each cell has thousands of answers a second, purchases' p99 and the last refusal, in ms.
+
+| Offered, thousands a second | Before | Queue all, and refuse what has waited 40 ms | Refuse on arrival while 256 wait (kept) |
+|---|---|---|---|
+| HTTP/1.1, 60 | 55 (late, after the load); 3,367; 3,367 | 14; 934; 971 | |
+| HTTP/2, 80 | 20; 43; 42 | 16; 2,089; 2,253 | |
+| Batches, 130 | 42; 32; 47 | 11; 248; 288 | |
+| HTTP/1.1, 45 | 41 (late); 1,499; 1,507 | | 18; 14; 11 |
+| HTTP/2, 60 | 49; 173; 169 | | 36; 8; 5 |
+| Batches, 110, twice | 50, 40; 35, 36; 44, 46 | | 47, 40; 19, 22; 24, 29 |
+
+**The wrong guess** was that a refusal costs the same whenever it is given. Forty milliseconds of calls are over 10 MB, so each was refused from cold memory, at about twice the cost.
+
+**The price** is answers over HTTP/1.1, where the old rule kept them by letting everyone wait seconds. Of a core that mostly refuses, the kernel takes 54%, and `send` alone 31%, so no rule can keep both.
