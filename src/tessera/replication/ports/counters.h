@@ -38,8 +38,9 @@
 
 namespace tessera {
 
-// By Stage. A replica sees those from kEntry on.
-using StageWaits = std::array<WaitHistogram, kStageNames.size()>;
+// By Stage. A replica counts those from kEntry to kKeeper. Every release reads this in the middle
+// of a report, so it must not grow.
+using StageWaits = std::array<WaitHistogram, 9>;
 
 struct Counters {
   using Growable = void;
