@@ -2,7 +2,7 @@ file(GLOB harness CONFIGURE_DEPENDS harness/*.cpp cluster/*.cpp)
 # Objects, so that the hooks are linked whether or not a program names them.
 add_library(tessera_sim OBJECT ${harness})
 target_include_directories(tessera_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(tessera_sim PUBLIC tessera_hooked_replica tessera_hooked_routing tessera_hooked_balance
+target_link_libraries(tessera_sim PUBLIC tessera_hooked_replica tessera_hooked_succession tessera_hooked_routing tessera_hooked_balance
   tessera_hooked_service tessera_hooked_storage tessera_hooked_check tessera_hooked_client fmt::fmt)
 
 find_package(CLI11 REQUIRED)

@@ -237,7 +237,7 @@ TEST_P(Partitions, NoPlaceIsEmptiedThatTheLeadersQuorumNeeds) {
   for (const ReplicaId id : {d, e}) world->fabric().cut(node(a).ip(), node(id).ip());
   wait(1s);
   std::optional<bool> accepted;
-  node(a).tell([&](replica::Replica& replica) { accepted = replica.replace(b, "99"); });
+  node(a).tell([&](replica::Replica& replica) { accepted = replica.replace({b, "99"}).empty(); });
   until("an answer", [&] { return accepted.has_value(); });
   EXPECT_FALSE(*accepted);
   world->fabric().mend_all();

@@ -46,9 +46,9 @@ TEST_F(Consensus, ChangesNoMemberOnTheWordOfAReplicaOnProbation) {
   for (const ReplicaId id : {0, 1}) hear(id, {.readiness = Readiness::kReady});
   hear(2, {.readiness = Readiness::kMayVote});
   hear(3, {.readiness = Readiness::kWithheld});
-  EXPECT_FALSE(leader.replace(4, "9"));
+  EXPECT_FALSE(leader.replace({4, "9"}).empty());
   hear(2, {.readiness = Readiness::kProven});
-  EXPECT_TRUE(leader.replace(4, "9"));
+  EXPECT_TRUE(leader.replace({4, "9"}).empty());
 }
 
 TEST_F(Consensus, EmptiesNoPlaceUntilAQuorumOfTheOthersHasBeenHeardAnew) {
@@ -64,8 +64,8 @@ TEST_F(Consensus, EmptiesNoPlaceUntilAQuorumOfTheOthersHasBeenHeardAnew) {
   };
   ASSERT_TRUE(keeps_its_vote_after({0, 1, 2, 3, 4}));
   context.now += 1ms;
-  ASSERT_TRUE(leader.replace(4, "9"));
-  EXPECT_FALSE(leader.replace(3, "8"));
+  ASSERT_TRUE(leader.replace({4, "9"}).empty());
+  EXPECT_FALSE(leader.replace({3, "8"}).empty());
   context.now += 1ms;
   EXPECT_TRUE(keeps_its_vote_after({0, 1, 4}));
   EXPECT_FALSE(keeps_its_vote_after({2}));

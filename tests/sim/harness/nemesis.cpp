@@ -427,14 +427,25 @@ void Nemesis::copy_to_a_new_host(ReplicaId id) {
   restart_later(id);
 }
 
+// It may still have its vote, or may have lost it long ago.
+void Nemesis::upset_old_host() {
+  Node& old = *world_.unplaced()[random_.below(world_.unplaced().size())];
+  random_.chance(0.5) ? old.cut_power() : old.reboot();
+  undo_later([&old] { old.start(); });
+}
+
 void Nemesis::replace(ReplicaId id) {
-  if (world_.replacing() || !may_lose(id)) return;
+  if (!world_.unplaced().empty() && random_.chance(0.5)) upset_old_host();
+  if (world_.replacing()) {
+    return random_.chance(0.5) ? world_.interrupt_replacement() : world_.repeat_replacement();
+  }
+  if (!may_lose(id)) return;
   // Otherwise the old machine runs on, and must do no harm.
   if (random_.chance(0.6)) world_.node(id).kill();
   backups_.erase(id);
   snapshots_.erase(id);
   left_hosts_.erase(id);
-  world_.replace(id);
+  world_.replace(id, /*starts_late=*/random_.chance(0.3));
   // A client finds new machines through old ones, so its list must reach into every majority.
   if (++replacements_ % (world_.all().size() / 2 + 1) != 0) return;
   for (size_t c = 0; c < world_.clients().size(); ++c) world_.clients().restart(c);

@@ -59,6 +59,7 @@ class Nemesis {
                         std::span<const ReplicaId> holders);
   // Copies its files to a new host. The old one keeps them, and may start again.
   void copy_to_a_new_host(ReplicaId id);
+  void upset_old_host();
   void replace(ReplicaId id);
   void hand_over(ReplicaId id);
   void drain(ReplicaId id);

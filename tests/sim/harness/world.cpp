@@ -32,6 +32,7 @@ World::World(const Setup& setup, std::unique_ptr<Workload> workload)
       fabric_(scheduler_, settings_.max_datagram_bytes),
       oracle_(scheduler_, setup.replicas),
       addresses_(first_addresses(setup.replicas)),
+      listed_(addresses_),
       clients_(surroundings(), setup.clients, addresses_) {
   for (const ReplicaId id : all()) {
     nodes_.push_back(std::make_unique<Node>(surroundings(), id, addresses_));
@@ -113,27 +114,79 @@ void World::cut_to_clients(ReplicaId id) {
   for (size_t c = 0; c < clients_.size(); ++c) fabric_.cut(node(id).ip(), Clients::ip(c));
 }
 
-void World::replace(ReplicaId id) {
-  scheduler_.trace(1, "r{} is to be replaced", id);
-  addresses_[id].ip = static_cast<Ip>(nodes_.size() + replaced_.size());
-  replaced_.push_back(
-      std::exchange(nodes_[id], std::make_unique<Node>(surroundings(), id, addresses_)));
-  node(id).step_clock(replaced_.back()->clock_steps());
-  node(id).start();
+Node& World::add_spare(ReplicaId id) {
+  std::vector<Address> file = addresses_;
+  file[id].ip = static_cast<Ip>(nodes_.size() + replaced_.size());
+  Node& spare = *replaced_.emplace_back(std::make_unique<Node>(surroundings(), id, file));
+  spare.step_clock(node(id).clock_steps());
+  return spare;
+}
+
+Node& World::adopt(Node& spare) {
+  const ReplicaId id = spare.id();
+  addresses_[id] = spare.address();
   clients_.configure(id, addresses_[id]);
+  if (!moving_) listed_ = addresses_;
+  auto& held = *std::ranges::find(replaced_, &spare, &std::unique_ptr<Node>::get);
+  std::swap(held, nodes_[id]);
+  return *held;
+}
+
+std::unique_ptr<Replacing> World::run_replace(const std::vector<Node*>& successors,
+                                              bool may_be_absent) {
+  using enum succession::Replacer::IfAbsent;
+  const auto find = [this](const std::string& name) -> Node* {
+    for (const auto* machines : {&nodes_, &replaced_}) {
+      for (const auto& machine : *machines) {
+        if (name_at(machine->address()) == name) return machine.get();
+      }
+    }
+    return nullptr;
+  };
+  std::vector<std::string> names;
+  std::ranges::transform(listed_, std::back_inserter(names), name_at);
+  std::vector<succession::Seat> seats;
+  seats.reserve(successors.size());
+  for (const Node* spare : successors) seats.push_back({spare->id(), name_at(spare->address())});
+  return std::make_unique<Replacing>(scheduler_, find, names, seats,
+                                     may_be_absent ? kEmptyThePlace : kRefuse);
+}
+
+void World::replace(ReplicaId id, bool starts_late) {
+  scheduler_.trace(1, "r{} is to be replaced", id);
   moving_ = id;
+  adopt(add_spare(id));
+  if (!starts_late) node(id).start();
+  starts_late_ = starts_late;
+  repeat_replacement();
+}
+
+void World::repeat_replacement() {
+  if (moving_) operators_.push_back(run_replace({&node(*moving_)}, starts_late_));
 }
 
 void World::push_replacement() {
   if (!moving_) return;
-  const ReplicaId id = *moving_;
-  if (!node(id).lost()) return moving_.reset();
-  replaced_.back()->tell([](replica::Replica& old) { old.hand_over(kNoReplica); });
-  const std::optional<ReplicaId> leading = leader();
-  if (!leading) return;
-  node(*leading).tell([id, name = name_at(addresses_[id])](replica::Replica& replica) {
-    if (replica.report().membership.members[id].moved_to != name) replica.replace(id, name);
-  });
+  // Clients that restart have the new name already, and with the benchmarks' control they send
+  // their requests to the leader alone.
+  for (const auto& old : replaced_) {
+    if (settings_.spread == Spread::kLeader)
+      old->tell([](replica::Replica& own) { own.hand_over(kNoReplica); });
+  }
+  const auto succeeded = [](const auto& command) {
+    return command->done() && command->failure().empty();
+  };
+  const bool has_moved = std::ranges::any_of(operators_, succeeded);
+  if (has_moved && std::exchange(starts_late_, false)) node(*moving_).start();
+  if (has_moved && !node(*moving_).lost()) {
+    listed_ = addresses_;
+    operators_.clear();
+    return moving_.reset();
+  }
+  if (!has_moved && std::ranges::all_of(operators_, &Replacing::done)) {
+    operators_.clear();
+    repeat_replacement();
+  }
 }
 
 void World::switch_format() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/harness/clients.h"
+#include "sim/harness/replacing.h"
 
 namespace tessera::sim {
 
@@ -32,9 +33,22 @@ class World {
   void isolate(ReplicaId id);
   void cut_from_clients(ReplicaId id);
   void cut_to_clients(ReplicaId id);
-  // Starts a new, empty machine in a place, and keeps asking the leader to move the place there.
-  // The old machine is left as it is.
-  void replace(ReplicaId id);
+  // Starts a new, empty machine, which node(id) is from now on. An operator then runs `tessera
+  // replace` until it has succeeded. The old machine is left as it is. With `starts_late`, the
+  // operator empties the place first, and only then starts the new machine.
+  void replace(ReplicaId id, bool starts_late = false);
+  // Interrupts that operator's command. The next one starts soon after.
+  void interrupt_replacement() { operators_.clear(); }
+  // Another operator runs the same command at the same time.
+  void repeat_replacement();
+  // The steps of those, for scripts. A spare is an empty machine that has not been started.
+  Node& add_spare(ReplicaId id);
+  std::unique_ptr<Replacing> run_replace(const std::vector<Node*>& successors,
+                                         bool may_be_absent = false);
+  // Makes it node(id), and returns the one that was.
+  Node& adopt(Node& spare);
+  // The machines that have no place: those that were replaced, and spares.
+  [[nodiscard]] const std::vector<std::unique_ptr<Node>>& unplaced() const { return replaced_; }
   // What `tessera upgrade finish` does. Returns once a leader has committed the switch.
   void switch_format();
 
@@ -81,9 +95,12 @@ class World {
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<std::unique_ptr<Node>> replaced_;
   std::optional<ReplicaId> moving_;
+  bool starts_late_ = false;
+  std::vector<Address> listed_;  // The operators' cluster file.
   // By receiver and source: how long it has run with a slot held for a source that is down.
   std::map<std::pair<ReplicaId, ReplicaId>, Duration> stalls_;
   Clients clients_;
+  std::vector<std::unique_ptr<Replacing>> operators_;
 };
 
 }  // namespace tessera::sim

@@ -22,6 +22,7 @@ struct ServeFlags {
   size_t replica = 0;
   std::string data;
   std::string marks;
+  std::string name;
   std::string listen;
   std::string http = "127.0.0.1";
   bool without_vmclock = false;
@@ -58,6 +59,11 @@ server::Options options_from(const ServeFlags& flags) {
       .allow_faults = flags.allow_faults,
       .hold_unsynced_writes = flags.hold_unsynced_writes,
       .sync_delay = flags.sync_delay_ms * 1ms};
+  if (!flags.name.empty()) {
+    config::name_of(options.cluster, flags.group, flags.replica);
+    options.cluster.groups[flags.group].names[flags.replica] = flags.name;
+    config::validate(options.cluster);
+  }
   options.port =
       config::parse_name(config::name_of(options.cluster, flags.group, flags.replica)).port;
   options.group = flags.group;
@@ -92,6 +98,8 @@ void add_serve(CLI::App& app, const admin::Build& build) {
   const auto flags = std::make_shared<ServeFlags>();
   CLI::App& command = *app.add_subcommand("serve", "Run one replica");
   flags->add_replica_to(command);
+  command.add_option("--name", flags->name,
+                     "Its HOST:PORT, on a new machine that the cluster file does not list yet");
   command.add_option("--listen", flags->listen,
                      "HOST[:PORT] to bind (default: where its name in the cluster file leads)");
   command.add_option(

@@ -64,8 +64,12 @@ struct Client::Parts {
     return known->second.members[target.replica].name_given(listed);
   }
 
-  std::string explain_silence(Target target) {
-    const std::string& name = name_of(target);
+  [[nodiscard]] const std::string& name_of(const Call& call) const {
+    return call.name.empty() ? name_of(call.target) : call.name;
+  }
+
+  std::string explain_silence(const Call& call) {
+    const std::string& name = name_of(call);
     const Address address = atlas.resolve(name);
     const auto stranger = strangers.find(control_of(address));
     if (stranger != strangers.end())
@@ -81,12 +85,11 @@ struct Client::Parts {
     const uint64_t first = os::draw();
     std::vector<Exchange> calls;
     calls.reserve(wanted.size());
-    for (const auto& [target, request] : wanted) {
+    for (const auto& [target, request, name] : wanted) {
       calls.emplace_back(first + calls.size(), target.replica, request);
     }
     const auto ask = [&](size_t i) {
-      const Address address =
-          calls[i].answer() ? Address{} : atlas.resolve(name_of(wanted[i].target));
+      const Address address = calls[i].answer() ? Address{} : atlas.resolve(name_of(wanted[i]));
       const Address to = control_of(address);
       if (address == Address{}) return;
       endpoint.send(wanted[i].target.group, {&to, 1}, KeyKind::kOperator, calls[i].ask(), {});
@@ -151,10 +154,19 @@ std::vector<Answered<Bytes>> Client::exchange(const std::vector<Call>& calls, Du
       answers.push_back(*answer);
     } else {
       answers.push_back(
-          {.error = parts_->explain_silence(calls[answers.size()].target), .timed_out = true});
+          {.error = parts_->explain_silence(calls[answers.size()]), .timed_out = true});
     }
   }
   return answers;
+}
+
+std::optional<Whereabouts> Client::ask_around(GroupId group, Duration timeout) {
+  std::optional<Whereabouts> newest;
+  for (const auto& answer : call_all(all_targets(), GetWhereabouts{group}, timeout)) {
+    const std::optional<Whereabouts> heard = answer.value.value_or(std::nullopt);
+    if (heard && (!newest || heard->version() > newest->version())) newest = heard;
+  }
+  return newest;
 }
 
 std::optional<Target> Client::find_leader(GroupId group, Duration timeout) {
@@ -168,8 +180,15 @@ std::optional<Target> Client::find_leader(GroupId group, Duration timeout) {
     const auto calls = parts_->run(to_all(targets(group), GetStatus{}), end, agreed);
     const std::vector<std::optional<Status>> statuses = statuses_in(calls);
     if (const auto leader = agreed_leader(statuses)) return Target{group, *leader};
+    bool any_ready = false;
     for (const std::optional<Status>& status : statuses) {
       if (status && status->report.ready) follow(group, status->report.membership);
+      any_ready |= status && status->report.ready;
+    }
+    // All its machines may have been replaced. Not in every round, since that delays the next.
+    if (!any_ready && round % (4 * kResendAfter) == 2 * kResendAfter) {
+      const auto heard = ask_around(group, std::min(round, deadline - net::now()));
+      if (heard) follow(group, heard->members);
     }
     std::this_thread::sleep_for(kLeaderPollGap);
   }

@@ -23,6 +23,12 @@ class Client {
   static constexpr Duration kDefaultTimeout = 1s;
   static constexpr Duration kResendAfter = 50ms;
 
+  struct Call {
+    Target target;
+    Request request;
+    std::string name;  // "HOST:PORT", if it is to go there and not to the target's own.
+  };
+
   // Waits a little for the names. Those that do not resolve are tried again at each call.
   Client(config::Cluster cluster, const config::Keys& keys);
   ~Client();
@@ -51,6 +57,15 @@ class Client {
     return decoded<typename R::Answer>(exchange(calls, timeout));
   }
 
+  // Makes all the calls at once, and answers in their order.
+  template <class Answer>
+  std::vector<Answered<Answer>> call_named(const std::vector<Call>& calls, Duration timeout) {
+    return decoded<Answer>(exchange(calls, timeout));
+  }
+
+  // The newest that any replica of any group has heard of where this group has moved to.
+  std::optional<Whereabouts> ask_around(GroupId group, Duration timeout = kDefaultTimeout);
+
   // Waits until a replica leads the group, and a majority names it as the leader of its term.
   std::optional<Target> find_leader(GroupId group, Duration timeout = kDefaultTimeout);
 
@@ -65,11 +80,6 @@ class Client {
   [[nodiscard]] Address address_of(Target target) const;
 
  private:
-  struct Call {
-    Target target;
-    Request request;
-  };
-
   static std::vector<Call> to_all(const std::vector<Target>& targets, const Request& request);
   std::vector<Answered<Bytes>> exchange(const std::vector<Call>& calls, Duration timeout);
 

@@ -129,12 +129,28 @@ struct HandOver {
   ReplicaId to = kNoReplica;
 };
 
-// To the leader. Done means that the change has been proposed.
+// To the leader, with the fields of a Replacement. Done means that the change has begun.
 struct Replace {
   using Growable = void;
   using Answer = Done;
   ReplicaId id = 0;
-  std::string name;  // HOST:PORT.
+  std::string name;
+  std::optional<Member> was;
+  Incarnation successor = Incarnation::kNone;
+};
+
+// See Replica::tutor.
+struct Tutor {
+  using Growable = void;
+  using Answer = Done;
+  Replacement replacement;
+};
+
+// What it has heard of where that group is, which may be any. Empty if nothing says that it moved.
+struct GetWhereabouts {
+  using Growable = void;
+  using Answer = std::optional<Whereabouts>;
+  GroupId group = 0;
 };
 
 // Answers once a durable checkpoint covers what is committed now.
@@ -240,6 +256,6 @@ struct Vouch {
 // A new request goes on the end, and gets a handler in server/operator_handler.h.
 using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults,
                              OpenBackup, ReadBackup, CloseBackup, CheckState, Dismiss, DeleteFiles,
-                             Pledge, NoteBackup, Vouch>;
+                             Pledge, NoteBackup, Vouch, Tutor, GetWhereabouts>;
 
 }  // namespace tessera::admin

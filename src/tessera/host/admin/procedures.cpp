@@ -67,25 +67,6 @@ Target hand_over(Client& client, GroupId group, ReplicaId to, Duration timeout) 
   });
 }
 
-void replace(Client& client, Target place, const std::string& name, Duration timeout) {
-  if (name.size() > Member::kMaxNameBytes) {
-    throw std::runtime_error(
-        fmt::format("the new HOST:PORT has {} bytes, and a group can record at most {}",
-                    name.size(), Member::kMaxNameBytes));
-  }
-  with_leader(client, place.group, timeout, [&](Target leader, std::string& obstacle) {
-    const std::optional<Status> status = client.call(leader, GetStatus{}).value;
-    if (!status) return false;
-    const Membership& membership = status->report.membership;
-    if (membership.members.at(place.replica).moved_to == name) {
-      return membership.since <= status->report.commit;
-    }
-    obstacle = leader == place ? ask(client, leader, HandOver{})
-                               : ask(client, leader, Replace{place.replica, name});
-    return false;
-  });
-}
-
 bool vouch(Client& client, Target target) {
   // By then a replica says whom it waits for.
   constexpr int kElectionTimeouts = 8;

@@ -9,9 +9,6 @@ namespace tessera::admin {
 // Moves leadership to `to`, or for kNoReplica to any other replica. Returns the new leader.
 Target hand_over(Client& client, GroupId group, ReplicaId to, Duration timeout);
 
-// Returns once the group has committed that `place` is now at `name`.
-void replace(Client& client, Target place, const std::string& name, Duration timeout);
-
 // Tells a running replica that its machine has only rebooted. Returns false if it has a proof
 // anyway, and throws std::runtime_error with the next step if it refuses.
 bool vouch(Client& client, Target target);

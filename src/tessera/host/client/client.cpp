@@ -17,7 +17,7 @@ struct Client::Parts {
   void run() {
     net::sharpen_timers();
     std::array<pollfd, 2> inputs{{{client.fd(), POLLIN}, {mailbox.fd(), POLLIN}}};
-    for (Instant next = kNever; !stopping;) {
+    for (Instant next{}; !stopping;) {
       mailbox.wait(inputs, next);
       waiting_calls -= mailbox.run_tasks();
       waiting_calls.notify_all();

@@ -45,8 +45,8 @@ class EmbeddedClient {
   }
 
   // Takes what has arrived, runs callbacks, and sends what is due. Returns when to poll again if
-  // nothing happens: kNever when idle. Pass false to save a system call if fd() is known not to be
-  // readable. A callback must not poll.
+  // nothing happens: an idle client asks every few seconds whether a group has moved. Pass false to
+  // save a system call if fd() is known not to be readable. A callback must not poll.
   Instant poll(bool readable = true);
   [[nodiscard]] int fd() const;
   // Ends every open call, and every later one, with Cause::kClosed. Not from a callback. If

@@ -1,8 +1,14 @@
 #pragma once
 
+#include <memory>
+
 #include "tessera/host/config/cluster.h"
 #include "tessera/host/config/keys.h"
 #include "tessera/host/net/loss.h"
+
+namespace tessera::net {
+class Gazetteer;
+}
 
 namespace tessera::client {
 
@@ -18,6 +24,9 @@ struct Options {
   net::Loss loss;  // Injected into all that it sends.
   // For a replica's own client: this group is still called once the file says that it has retired.
   std::optional<GroupId> own_group;
+  // Where groups have moved to, for clients that are to share that. Otherwise each has its own,
+  // which it keeps in the user's state directory if `cluster_file` is set.
+  std::shared_ptr<net::Gazetteer> gazetteer;
 };
 
 // Reads the cluster file and the role's key. `key_folder` defaults to `keys` beside the file.

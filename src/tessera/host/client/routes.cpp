@@ -11,6 +11,20 @@ namespace {
 constexpr size_t kReadsPerPoll = 8;
 constexpr Duration kRefreshGap = 1s;
 constexpr Duration kStrangerRemembered = 30s;
+// It asks one replica this often whether any group has moved, even while it makes no calls.
+constexpr Duration kRoundGap = 5s;
+// If that one is silent for this long, it asks a whole group.
+constexpr Duration kRoundPatience = 1s;
+// It asks about a group that shows no leader after the first of these, and then ever more seldom.
+constexpr Duration kFirstDoubt = 200ms;
+constexpr Duration kLongestDoubtGap = 2s;
+
+std::shared_ptr<net::Gazetteer> gazetteer_of(const Options& options) {
+  if (options.gazetteer) return options.gazetteer;
+  return std::make_shared<net::Gazetteer>(
+      options.cluster_file.empty() ? std::filesystem::path()
+                                   : net::Gazetteer::file_for(options.cluster.id, options.role));
+}
 
 }  // namespace
 
@@ -45,6 +59,20 @@ class Routes::Route final : public Network, private Directory {
 
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override {
     routes_.endpoint_.send(group_, to, key, head, tail);
+    has_sent_ = true;
+  }
+
+  void on_leader_heard() { unled_since_ = doubt_due_ = kNever; }
+  // Whether it is time to ask if the group has moved. Call it after each turn of the channel.
+  bool doubts(Instant now) {
+    if (!std::exchange(has_sent_, false)) return false;
+    if (unled_since_ == kNever) {
+      unled_since_ = now;
+      doubt_due_ = now + kFirstDoubt;
+    }
+    if (now < doubt_due_) return false;
+    doubt_due_ = now + std::min(now - unled_since_, kLongestDoubtGap);
+    return true;
   }
 
   [[nodiscard]] size_t datagram_bytes() const override { return datagram_bytes_; }
@@ -65,12 +93,17 @@ class Routes::Route final : public Network, private Directory {
   GroupId group_;
   size_t datagram_bytes_;
   channel::Channel channel_;
+  bool has_sent_ = false;
+  Instant unled_since_ = kNever;  // Its first send since a replica last named a leader.
+  Instant doubt_due_ = kNever;
 };
 
 Routes::Routes(Options options, routing::Router::Listener listener)
     : options_(std::move(options)),
       atlas_(options_.cluster, {.file = options_.cluster_file}),
       endpoint_(open_endpoint()),
+      gazetteer_(gazetteer_of(options_)),
+      round_due_(net::now() + kRoundGap),
       routes_(atlas_.group_count()),
       router_(*this, std::move(listener)) {
   atlas_.await_names();
@@ -115,7 +148,8 @@ std::vector<std::string> Routes::names_of(GroupId group) const {
   std::vector<std::string> names;
   if (group < atlas_.group_count()) names = atlas_.group(group).names;
   const auto learnt = learnt_.find(group);
-  return names.empty() && learnt != learnt_.end() ? learnt->second : names;
+  return gazetteer_->names_given(group,
+                                 names.empty() && learnt != learnt_.end() ? learnt->second : names);
 }
 
 void Routes::learn(const api::GroupNames& names, bool current) {
@@ -156,11 +190,36 @@ std::string Routes::explain_silence(GroupId group) {
   return problems;
 }
 
+Instant Routes::ask_around(Instant now) {
+  for (size_t group = 0; group < routes_.size(); ++group) {
+    if (!routes_[group] || !routes_[group]->doubts(now)) continue;
+    if (group < atlas_.group_count()) scout_.ask_all(group);
+    // Two, since a machine may be down.
+    for (int asked = 0; asked < 2; ++asked) {
+      if (const std::optional<GroupId> other = scout_.next_group(group)) scout_.ask_one(*other);
+    }
+  }
+  if (options_.gazetteer) return kNever;  // Whoever shares it keeps it up to date.
+  const bool unanswered = round_began_ != kNever;
+  const Instant due = unanswered ? round_began_ + kRoundPatience : round_due_;
+  if (now < due) return due;
+  if (const std::optional<GroupId> group = scout_.next_group()) {
+    unanswered ? scout_.ask_all(*group) : scout_.ask_one(*group);
+  }
+  round_began_ = unanswered ? kNever : now;
+  round_due_ = now + kRoundGap;
+  return unanswered ? round_due_ : now + kRoundPatience;
+}
+
 Instant Routes::poll(bool readable) {
   Instant now = net::now();
   Instant next = kNever;
   if (readable) {
     const bool more = endpoint_.receive(kReadsPerPoll, [&](GroupId group, const Datagram& in) {
+      if (scout_.hear(in)) {
+        round_began_ = kNever;
+        if (group < routes_.size() && routes_[group]) routes_[group]->on_leader_heard();
+      }
       router_.on_datagram(group, in, now);
     });
     now = net::now();
@@ -172,6 +231,7 @@ Instant Routes::poll(bool readable) {
     start_new_run();
   }
   next = std::min(next, router_.poll(now));
+  next = std::min(next, ask_around(now));
   endpoint_.flush();
   return next;
 }

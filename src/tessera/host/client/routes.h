@@ -5,7 +5,7 @@
 #include "tessera/host/client/options.h"
 #include "tessera/host/config/key_watch.h"
 #include "tessera/host/net/atlas.h"
-#include "tessera/host/net/endpoint.h"
+#include "tessera/host/net/scout.h"
 #include "tessera/tickets/routing/router.h"
 
 namespace tessera::client {
@@ -41,13 +41,19 @@ class Routes final : private routing::Channels {
   net::Endpoint open_endpoint();
   void start_new_run();
   void follow_changes(Instant now);
-  // From the cluster file, or else as another group gave them.
+  // Returns when to do so again.
+  Instant ask_around(Instant now);
+  // From the cluster file, or else as another group gave them, and then as they have moved.
   [[nodiscard]] std::vector<std::string> names_of(GroupId group) const;
 
   Options options_;
   net::Atlas atlas_;
   config::KeyWatch keys_{options_.keys};
   net::Endpoint endpoint_;
+  std::shared_ptr<net::Gazetteer> gazetteer_;
+  net::Scout scout_{atlas_, *gazetteer_, endpoint_, options_.role};
+  Instant round_due_;
+  Instant round_began_ = kNever;                // Until it has had an answer.
   std::vector<std::unique_ptr<Route>> routes_;  // By group. Null until it is used.
   std::map<GroupId, std::vector<std::string>> learnt_;
   routing::Router router_;

@@ -222,6 +222,7 @@ void Life::publish_status() {
   }
   spill_.survey(status.report.checkpoint);
   link_.set_peers(status.report.addresses);
+  host_.whereabouts.publish(replica_.history(), status.report.leader != kNoReplica);
   if (status.report.format >= net::kSaltFormat) link_.start_salting();
   moving_.set_leading(replica_.leads() && status.report.ready);
   if (!status.report.diverged.empty()) moving_.stop();

@@ -21,7 +21,8 @@ client::Options client_options(const Host& host) {
           .keys = host.whereabouts.keys(),
           .role = KeyKind::kOperator,
           .cluster_file = options.cluster_file,
-          .own_group = options.group};
+          .own_group = options.group,
+          .gazetteer = host.whereabouts.gazetteer()};
 }
 
 Uid seal_of(const config::Keys& keys) {

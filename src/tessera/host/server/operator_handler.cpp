@@ -138,12 +138,20 @@ void OperatorHandler::handle(const admin::HandOver& request,
 
 void OperatorHandler::handle(const admin::Replace& request,
                              const Respond<admin::Replace>& respond) {
-  if (request.id >= host_.options.group_size()) {
-    return respond({.error = "the group has no such replica"});
-  }
-  spdlog::info("an operator asks to move replica {} to {}", request.id, request.name);
-  respond(done_unless(!replica_.replace(request.id, request.name),
-                      "it does not lead, is itself that replica, or has a change under way"));
+  const auto& [id, name, was, successor] = request;
+  const std::string refusal = replica_.replace({id, name, was, successor});
+  if (refusal.empty()) spdlog::info("an operator asks to move replica {} to {}", id, name);
+  respond(done_unless(!refusal.empty(), refusal.c_str()));
+}
+
+void OperatorHandler::handle(const admin::Tutor& request, const Respond<admin::Tutor>& respond) {
+  const std::string refusal = replica_.tutor(request.replacement);
+  respond(done_unless(!refusal.empty(), refusal.c_str()));
+}
+
+void OperatorHandler::handle(const admin::GetWhereabouts& request,
+                             const Respond<admin::GetWhereabouts>& respond) const {
+  respond({.value = std::make_optional(host_.whereabouts.gazetteer()->of(request.group))});
 }
 
 void OperatorHandler::handle(const admin::Checkpoint& /*request*/,

@@ -34,6 +34,9 @@ class OperatorHandler {
   void handle(const admin::GetDigest& request, const Respond<admin::GetDigest>& respond);
   void handle(const admin::HandOver& request, const Respond<admin::HandOver>& respond);
   void handle(const admin::Replace& request, const Respond<admin::Replace>& respond);
+  void handle(const admin::Tutor& request, const Respond<admin::Tutor>& respond);
+  void handle(const admin::GetWhereabouts& request,
+              const Respond<admin::GetWhereabouts>& respond) const;
   void handle(const admin::Checkpoint& request, const Respond<admin::Checkpoint>& respond);
   void handle(const admin::Faults& faults, const Respond<admin::Faults>& respond);
   void handle(const admin::OpenBackup& request, const Respond<admin::OpenBackup>& respond);

@@ -45,11 +45,38 @@ void Whereabouts::watch(const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any never;
+  scout_.speak_for(options_.group);
   while (!never.wait_for(lock, stop, kWatchPeriod, [&] { return stop.stop_requested(); })) {
     atlas_.refresh();
     if (keys_.refresh()) spdlog::info("it has taken its changed key files");
     update_binding();
+    gossip();
   }
+}
+
+void Whereabouts::learn(const tessera::Whereabouts& told) {
+  const std::lock_guard lock(mutex_);
+  tessera::Whereabouts& held = told_.try_emplace(told.group, told).first->second;
+  if (held.version() < told.version()) held = told;
+}
+
+void Whereabouts::publish(const CheckpointMeta& history, bool led) {
+  led_ = led;
+  learn({options_.group, history.lineage.generation, history.membership});
+}
+
+// Each replica tells one of another group where its own is, and hears what that one knows.
+void Whereabouts::gossip() {
+  std::unique_lock lock(mutex_);
+  const auto told = std::exchange(told_, {});
+  lock.unlock();
+  for (const auto& [group, heard] : told) gazetteer_->learn(heard);
+  endpoint_.set_keys(keys_.keys());
+  endpoint_.receive(1, [this](GroupId /*group*/, const Datagram& reply) { scout_.hear(reply); });
+  if (const std::optional<GroupId> other = scout_.next_group(options_.group))
+    scout_.ask_one(*other);
+  if (!led_) scout_.ask_all(options_.group);
+  endpoint_.flush();
 }
 
 // A new name for an address that it has is a rename. One for another address is its successor's,
@@ -141,7 +168,13 @@ std::string Whereabouts::name_of(ReplicaId id) {
   return name_;
 }
 
-std::vector<config::Group> Whereabouts::groups() const { return atlas_.cluster().groups; }
+std::vector<config::Group> Whereabouts::groups() const {
+  std::vector<config::Group> groups = atlas_.cluster().groups;
+  for (size_t id = 0; id < groups.size(); ++id) {
+    if (id != options_.group) groups[id].names = gazetteer_->names_given(id, groups[id].names);
+  }
+  return groups;
+}
 
 std::vector<Address> Whereabouts::addresses() {
   std::vector<Address> found(options_.group_size());

@@ -1,13 +1,14 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <thread>
 
 #include "tessera/host/config/key_watch.h"
-#include "tessera/host/net/atlas.h"
+#include "tessera/host/net/scout.h"
 #include "tessera/host/server/binding.h"
 #include "tessera/host/server/server.h"
-#include "tessera/replication/wire/membership.h"
+#include "tessera/replication/wire/checkpoint_meta.h"
 
 namespace tessera::server {
 
@@ -24,6 +25,12 @@ class Whereabouts final : public Directory {
   // Its own changes only with a rename: a machine that is replaced must not become its successor.
   std::string name_of(ReplicaId id) override;
   Address resolve(const std::string& name) override { return atlas_.resolve(name); }
+  std::vector<tessera::Whereabouts> whereabouts() override { return gazetteer_->all(); }
+  void learn(const tessera::Whereabouts& told) override;
+  // What its replica has applied. One that hears no leader may have been replaced, so it asks its
+  // own group too, and can then tell clients where that has gone.
+  void publish(const CheckpointMeta& history, bool led);
+  [[nodiscard]] const std::shared_ptr<net::Gazetteer>& gazetteer() const { return gazetteer_; }
   // By replica, as the cluster file has them. Zero if that is not known.
   std::vector<Address> addresses();
 
@@ -34,6 +41,7 @@ class Whereabouts final : public Directory {
 
   // A sentence for each name in use that does not resolve.
   std::vector<std::string> unresolved(const Membership& membership);
+  // As the cluster file has them, or as other groups have moved since.
   [[nodiscard]] std::vector<config::Group> groups() const;
   [[nodiscard]] std::string file_problem() const { return atlas_.file_problem(); }
   [[nodiscard]] config::Keys keys() const { return keys_.keys(); }
@@ -41,6 +49,7 @@ class Whereabouts final : public Directory {
 
  private:
   void watch(const std::stop_token& stop);
+  void gossip();
   void follow_rename();
   void update_binding();
   std::optional<Binding> find_binding(const std::vector<uint32_t>& ips);
@@ -54,7 +63,16 @@ class Whereabouts final : public Directory {
   bool port_was_taken_ = false;  // At its start, by a neighbour whose name may not resolve.
   net::Atlas atlas_;
   config::KeyWatch keys_{options_.keys};
-  mutable std::mutex mutex_;  // Of `name_` and `binding_`, which only the watcher changes.
+  std::shared_ptr<net::Gazetteer> gazetteer_ = std::make_shared<net::Gazetteer>(
+      net::Gazetteer::file_for(options_.cluster.id, KeyKind::kOperator));
+  net::Endpoint endpoint_{{options_.cluster.id, options_.keys},
+                          {.buffer_bytes = 256 * kKiB, .accepts = {KeyKind::kOperatorReply}}};
+  net::Scout scout_{atlas_, *gazetteer_, endpoint_, KeyKind::kOperator};
+  std::atomic<bool> led_ = true;
+  mutable std::mutex
+      mutex_;  // Of `told_`, and of `name_` and `binding_`, which only the watcher changes.
+  // For the watcher to learn, since that writes a file.
+  std::map<GroupId, tessera::Whereabouts> told_;
   std::optional<Binding> binding_;
   Instant report_at_{};
   std::jthread watcher_;

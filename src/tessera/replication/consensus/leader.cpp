@@ -167,76 +167,6 @@ uint64_t Leader::quorum_room() const {
   return room;
 }
 
-// One change at a time, after the no-op, and only if a quorum hears it without this place. The last
-// change must be solid, or filling the place would not restore a majority of whole copies. A
-// replica on probation does not count, since the change could take away one of its witnesses.
-bool Leader::may_change(ReplicaId id, Instant since) const {
-  const peers::Context& context = parts_.context;
-  size_t others = 0;
-  for (ReplicaId other = 0; other < context.size(); ++other) {
-    const peers::Peer& peer = parts_.roster[other];
-    const bool in_touch = parts_.roster.alive(other) && peer.heard - peer.round_trip >= since &&
-                          contains(peer.status.hears, context.id);
-    if (other != id && in_touch && parts_.roster.readiness(other) >= Readiness::kProven) ++others;
-  }
-  return id != context.id && id < context.size() && takes_entries() &&
-         context.solid >= std::max(no_op_, context.membership.since) &&
-         others >= context.membership.quorum();
-}
-
-void Leader::set_member(ReplicaId id, Member member) {
-  Membership next = parts_.context.membership;
-  next.members[id] = std::move(member);
-  propose({.membership = std::move(next)});
-}
-
-bool Leader::replace(ReplicaId id, const std::string& name) {
-  if (!may_change(id) || name.size() > Member::kMaxNameBytes) return false;
-  if (replacement_) return replacement_->id == id && replacement_->name == name;
-  replacement_ = {id, name, parts_.context.now};
-  return true;
-}
-
-// A replica passes for alive for three heartbeats after its death. In place of two such, the group
-// would need the very vote that it was giving up.
-void Leader::poll_replacement() {
-  const peers::Roster& roster = parts_.roster;
-  if (replacement_ && parts_.context.now > replacement_->asked + 2 * roster.word_lasts()) {
-    replacement_.reset();
-  }
-  if (!replacement_ || !may_change(replacement_->id, replacement_->asked)) return;
-  auto [id, name, asked] = *std::exchange(replacement_, {});
-  // It was asked for twice.
-  if (parts_.context.membership.members[id].moved_to == name) return;
-  std::vector names{roster.name(id)};
-  if (roster.votes(id)) names.push_back(roster[id].header.name);
-  TESSERA_MARK("machine replaced");
-  set_member(id, parts_.context.membership.members[id].moved(std::move(names), std::move(name)));
-}
-
-// A place is emptied first and filled second: swapped in one step, two quorums need not meet.
-void Leader::admit_learners() {
-  const peers::Context& context = parts_.context;
-  for (ReplicaId id = 0; id < context.size(); ++id) {
-    const peers::Peer& peer = parts_.roster[id];
-    const Member& member = context.membership.members[id];
-    auto& [learner, goal] = learner_goals_[id];
-    if (!parts_.roster.alive(id) || parts_.roster.votes(id) || member.has_left(peer.header.name) ||
-        peer.status.lags()) {
-      learner = Incarnation::kNone;
-      continue;
-    }
-    if (learner != peer.header.incarnation) {
-      learner = peer.header.incarnation;
-      goal = std::max(no_op_, context.commit);
-    }
-    if (parts_.roster.matched(id) < goal || !may_change(id)) continue;
-    const bool empty = member.incarnation == Incarnation::kNone;
-    if (empty) TESSERA_MARK("learner admitted");
-    set_member(id, {empty ? learner : Incarnation::kNone, member.moved_to, member.left});
-  }
-}
-
 // Hosts would otherwise go on taking that name for the sign of an old cluster file. No vote
 // changes.
 void Leader::record_moves_back() {
@@ -492,6 +422,7 @@ const char* Leader::poll() {
   follow_clocks_back();
   seek_the_time();
   poll_replacement();
+  if (!parts_.context.votes()) return "its successor has taken its place";
   admit_learners();
   record_moves_back();
   if (parts_.context.format < parts_.context.pledged && takes_entries()) switch_format();

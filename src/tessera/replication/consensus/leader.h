@@ -31,8 +31,9 @@ class Leader {
   Index propose(wire::Entry entry, bool keeps_time = false);
   // Proposes an entry that only tells the time, if the log would otherwise go a second without one.
   void tell_time();
-  // The place is emptied once a quorum of the others has been heard anew, if that is soon.
-  bool replace(ReplicaId id, const std::string& name);
+  // The place is emptied once a quorum of the others has been heard anew, if that is soon. For its
+  // own place it hands over instead. Returns why it does neither yet, or nothing.
+  std::string replace(const Replacement& replacement);
   [[nodiscard]] bool fit_heir(ReplicaId id) const;
   bool hand_over(ReplicaId to);
   void on_status(ReplicaId from, const wire::Status& status) { streams_.on_status(from, status); }
@@ -41,20 +42,17 @@ class Leader {
   [[nodiscard]] const char* poll();
 
  private:
-  struct Replacement {
-    ReplicaId id;
-    std::string name;
-    Instant asked;
-  };
-
   void follow_clocks_back();
   [[nodiscard]] UnixMs untold_ms() const;
   void tell_time_before_step();
   void renew_era();
   Index append(wire::Entry entry);
-  // It counts only on those that have sent a status `since` then.
+  // These two count only on those that have sent a status `since` then.
+  [[nodiscard]] ReplicaSet dependable(Instant since = Instant::min()) const;
   [[nodiscard]] bool may_change(ReplicaId id, Instant since = Instant::min()) const;
   void set_member(ReplicaId id, Member member);
+  [[nodiscard]] std::string obstacle_to(const Replacement& replacement) const;
+  [[nodiscard]] std::string name_the_missing(ReplicaId leaving) const;
   void poll_replacement();
   void admit_learners();
   void record_moves_back();
@@ -88,6 +86,7 @@ class Leader {
   Instant heir_told_;
 
   std::optional<Replacement> replacement_;
+  Instant replacement_asked_;
   // What each learner must sync: the commit when it was last found to have caught up.
   std::array<std::pair<Incarnation, Index>, kMaxReplicas> learner_goals_{};
   Index furthest_{};

@@ -432,6 +432,11 @@ void Node::advance_commit() {
   const Index counted = std::min(roster.matched_by_quorum(context.everyone()), matched());
   if (counted > known && parts_.log.term_at(counted) == context.term) known = counted;
   context.commit = std::max(context.commit, std::min(known, matched()));
+  // The voter of a group of one has named its successor, and will never lead again. Once that entry
+  // is synced nothing can undo it, and only then may the successor fetch it, and so begin to vote.
+  if (context.size() == 1 && !context.votes()) {
+    context.commit = std::max(context.commit, parts_.log.synced());
+  }
   TESSERA_CHECK(parts_.log.base() <= context.commit && context.commit <= parts_.log.last());
   const ReplicaSet whole =
       TESSERA_PLANTED("hollow_counts_as_whole") ? context.everyone() : roster.whole();

@@ -171,7 +171,9 @@ void Stays::note_shunning(const wire::StayAnswer& answer) {
   }
   if (was_astray || !astray()) return;
   parts_.context.observer.note(
-      "its peers look for it at another address. If it has been moved or replaced, stop it");
+      parts_.log.last() == Index{}
+          ? "another machine has its place. It waits for `tessera replace`"
+          : "its peers look for it at another address. If it has been moved or replaced, stop it");
 }
 
 // The best log among those that are counted says who votes. Any may be taken for the best, since to

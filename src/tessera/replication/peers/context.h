@@ -61,9 +61,17 @@ struct Context {
   bool in_doubt = false;  // Its state may be the wrong one of two. Written by the agreement alone.
   bool damaged = false;   // It means to rejoin. Written by the self-check alone.
   Instant no_snapshot_until = Instant::min();  // The same.
+  // These two are written by the roster alone, and explained at Roster::tutor.
+  ReplicaId guests_place = kNoReplica;
+  bool tutored = false;
   PullWindow pulls;
 
   [[nodiscard]] ReplicaId size() const { return static_cast<ReplicaId>(membership.size()); }
+  // The roster's slot after those of the places. slots() counts it while it is in use.
+  [[nodiscard]] ReplicaId guest() const { return size(); }
+  [[nodiscard]] ReplicaId slots() const { return size() + (guests_place != kNoReplica ? 1 : 0); }
+  // The slots from which it may catch up. Only in a group of one is the guest among them.
+  [[nodiscard]] ReplicaId sources() const { return tutored ? slots() : size(); }
   [[nodiscard]] bool leads() const { return leader == id; }
   [[nodiscard]] bool lags() const { return catching_up || hollow; }
   [[nodiscard]] bool votes() const { return membership.votes(id, incarnation); }

@@ -112,7 +112,7 @@ class Paths {
   void measure_flood(Duration queue);
 
   Context& context_;
-  std::array<Path, kMaxReplicas> paths_;
+  std::array<Path, kMaxPeerSlots> paths_;
   PeriodLeast link_wait_;
   PeriodLeast socket_wait_;
   Instant drained_;  // The latest of any path.

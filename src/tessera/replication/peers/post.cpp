@@ -3,13 +3,24 @@
 namespace tessera::peers {
 
 void Post::to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView bytes) {
-  absl::InlinedVector<Address, kMaxReplicas> addresses;
+  absl::InlinedVector<Address, kMaxPeerSlots> addresses;
   const bool control = !std::holds_alternative<wire::ChunkPiece>(message);
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
+  for (ReplicaId id = 0; id < context_.slots(); ++id) {
     const Address address = contains(to, id) ? roster_.address(id) : Address{};
     if (address != Address{}) addresses.push_back(control ? control_of(address) : address);
   }
+  if (contains(to, context_.guest())) to = (to & context_.everyone()) | only(context_.guests_place);
   if (!addresses.empty()) send(to, addresses, message, bytes);
+}
+
+void Post::to_guest(wire::Status status) {
+  const Address address = roster_.address(context_.guest());
+  if (address == Address{}) return;
+  wire::PeerHeader own = header(only(context_.guests_place));
+  roster_.restamp_for_guest(own, status);
+  const Address control = control_of(address);
+  network_.send({&control, 1}, KeyKind::kReplica, encode(own, wire::PeerMessage(std::move(status))),
+                {});
 }
 
 void Post::to_sender(const Sender& to, const wire::PeerMessage& message) {

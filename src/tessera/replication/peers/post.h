@@ -20,6 +20,7 @@ class Post {
   // Work that is under way must not queue behind new work. So only transfers go to the data socket,
   // with clients' datagrams, and all else to the control one.
   void to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView bytes = {});
+  void to_guest(wire::Status status);
   // For an answer to a sender that the members here may not show yet.
   void to_sender(const Sender& to, const wire::PeerMessage& message);
   // Does nothing for an origin that is no client, or while the state is in doubt.

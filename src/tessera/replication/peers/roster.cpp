@@ -127,7 +127,7 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   next.status = status;
   next.source = source;
   const uint64_t echo = status.echoes_us[context_.id];
-  next.answers = echo >= first_us_ && echo <= run_clock_us() + context_.settings.heartbeat.count();
+  next.answers = is_own_echo(echo);
   const Duration round_trip(run_clock_us() - std::min(echo, run_clock_us()));
   next.round_trip = next.answers ? round_trip : 0us;
   const bool running =
@@ -203,8 +203,7 @@ void Roster::stamp(wire::Status& status) {
   status.borrowed = time_is_borrowed_;
   status.sent_us = run_clock_us();
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (id == context_.id || !arrived_lately(id)) continue;
-    status.echoes_us[id] = peers_[id].status.sent_us + (context_.now - peers_[id].arrived).count();
+    if (id != context_.id) status.echoes_us[id] = echo_for(id);
   }
 }
 
@@ -212,6 +211,7 @@ void Roster::poll() {
   note_turn();
   book_.update(context_.membership, context_.now);
   context_.name = book_[context_.id].listed_name;
+  poll_guest();
   time_paths();
   healthy_ = failing_ = open_ = in_doubt_ = 0;
   ReplicaSet rested = 0;
@@ -289,6 +289,7 @@ Duration Roster::lag(ReplicaId id) const {
 }
 
 Address Roster::address(ReplicaId id) const {
+  if (id == context_.guest()) return guest_.address;
   // A peer with newer members than ours knows better where it lives.
   const Peer& peer = peers_[id];
   // The log's names are then the old ones, until a leader has corrected them.

@@ -50,6 +50,26 @@ class Roster {
   // Works out healthy() and failing() anew.
   void poll();
 
+  // A **successor** runs on a new machine, and is to take a place that another still has. Until it
+  // does, the replicas **tutor** it: they keep it in the guest's slot, send it their statuses, and
+  // let it fetch what is committed. It counts in nothing. In a group of one, the successor in turn
+  // keeps its only tutor in that slot.
+  //
+  // This makes it the guest for a few seconds, in place of any other.
+  void tutor(const Replacement& replacement);
+  [[nodiscard]] bool has_another_guest(const Replacement& replacement) const;
+  // Whether it runs, as the guest or in its place.
+  [[nodiscard]] bool hears_successor(const Replacement& replacement) const;
+  // Takes the status if it is the guest's, and returns whether it is.
+  bool hear_guest(const wire::PeerHeader& header, Run run, const wire::Status& status,
+                  Address source);
+  [[nodiscard]] bool is_guest(const wire::PeerHeader& header) const {
+    return header.from == context_.guests_place && header.incarnation == guest_.incarnation;
+  }
+  // Turns a stamped status into one for the guest.
+  void restamp_for_guest(wire::PeerHeader& header, wire::Status& status) const;
+  [[nodiscard]] Directory& directory() const { return book_.directory(); }
+
   [[nodiscard]] const Peer& operator[](ReplicaId id) const { return peers_[id]; }
   // Zero if it is not known.
   [[nodiscard]] Address address(ReplicaId id) const;
@@ -147,6 +167,24 @@ class Roster {
   [[nodiscard]] ReplicaSet wrong_keyed() const { return wrong_keyed_; }
 
  private:
+  struct Guest {
+    std::string name;  // Empty for a tutor.
+    Incarnation incarnation = Incarnation::kNone;
+    Address address;
+    Instant until;
+  };
+
+  void receive_guest(ReplicaId place, Guest guest);
+  void poll_guest();
+  // Whether that is a reading of this run's clock, as a peer echoes it.
+  [[nodiscard]] bool is_own_echo(uint64_t echo_us) const {
+    return echo_us >= first_us_ && echo_us <= run_clock_us() + context_.settings.heartbeat.count();
+  }
+  // Zero if it has been silent.
+  [[nodiscard]] uint64_t echo_for(ReplicaId id) const {
+    const Peer& peer = peers_[id];
+    return arrived_lately(id) ? peer.status.sent_us + (context_.now - peer.arrived).count() : 0;
+  }
   [[nodiscard]] bool arrived_within(ReplicaId id, Duration time) const {
     return peers_[id].arrived >= context_.now - time;
   }
@@ -180,7 +218,8 @@ class Roster {
   Instant last_turn_;
   Instant backlog_read_ = Instant::min();  // What came in the last long gap between turns.
   uint64_t first_us_;  // Random, so that an echo of an earlier run's clock is out of range.
-  std::array<Peer, kMaxReplicas> peers_;
+  std::array<Peer, kMaxPeerSlots> peers_;
+  Guest guest_;
   // The group's time, and when it was that.
   std::optional<std::pair<UnixMs, Instant>> known_time_;
   bool time_is_borrowed_ = true;  // It has yet to see a quorum's clocks agree.

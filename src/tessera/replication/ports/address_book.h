@@ -24,6 +24,7 @@ class AddressBook {
   void update(const Membership& membership, Instant now);
   [[nodiscard]] const Place& operator[](ReplicaId id) const { return places_[id]; }
   [[nodiscard]] std::string listed_name(ReplicaId id) const { return directory_.name_of(id); }
+  [[nodiscard]] Directory& directory() const { return directory_; }
 
  private:
   Directory& directory_;

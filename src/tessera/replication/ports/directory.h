@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "tessera/replication/wire/ids.h"
+#include "tessera/replication/wire/whereabouts.h"
 
 namespace tessera {
 
@@ -15,6 +15,9 @@ class Directory {
   virtual std::string name_of(ReplicaId id) = 0;
   // The last that is known, or zero.
   virtual Address resolve(const std::string& name) = 0;
+  // The newest that this host has heard of each group that has moved.
+  virtual std::vector<Whereabouts> whereabouts() { return {}; }
+  virtual void learn(const Whereabouts& /*told*/) {}
 };
 
 }  // namespace tessera

@@ -298,7 +298,7 @@ bool Applier::skip_to(const CheckpointMeta& point) {
 void Applier::forget_entries() {
   const size_t budget = context_.settings.retained_bytes;
   Index asked = checkpointed_;
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
+  for (ReplicaId id = 0; id < context_.slots(); ++id) {
     const wire::Status& peer = roster_[id].status;
     if (id == context_.id || !roster_.heard_lately(id)) continue;
     // A catch-up ends short of the commit, and leaves the rest to the leader's stream. A peer that

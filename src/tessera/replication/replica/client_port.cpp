@@ -23,9 +23,18 @@ bool ClientPort::on_datagram(const Datagram& datagram) {
   } else if (const auto* ask = std::get_if<wire::ParcelAsk>(&message)) {
     courier.on_parcel_ask(datagram.run, origin, *ask, context.now);
   } else {
-    post.to_client(origin, datagram.run, applier.membership());
+    on_members_ask(datagram.run, origin, std::get<wire::MembersAsk>(message));
   }
   return true;
+}
+
+void ClientPort::on_members_ask(Run run, const wire::Origin& origin, const wire::MembersAsk& ask) {
+  post.to_client(origin, run, applier.membership());
+  if (ask.own && origin.from_operator) roster.directory().learn(*ask.own);
+  if (!ask.known) return;
+  for (Whereabouts& heard : roster.directory().whereabouts()) {
+    if (heard.is_news_to(*ask.known)) post.to_client(origin, run, std::move(heard));
+  }
 }
 
 bool ClientPort::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece& piece,

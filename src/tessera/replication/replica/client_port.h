@@ -27,6 +27,7 @@ struct ClientPort {
   void on_offer(const wire::BodyKey& key);
 
  private:
+  void on_members_ask(Run run, const wire::Origin& origin, const wire::MembersAsk& ask);
   void on_probe(Run run, const wire::Origin& origin, const wire::Probe& probe);
   void on_relayed_probe(Run run, const wire::Origin& origin, const wire::Probe& probe);
   // Returns whether the client should just wait.

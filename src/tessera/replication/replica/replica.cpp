@@ -107,6 +107,8 @@ struct Replica::Parts {
     ByteView bytes;
   };
   [[nodiscard]] bool on_peer_datagram(const Datagram& datagram);
+  // Returns whether that was all that is to be done with it.
+  bool on_guest_message(From from, wire::PeerMessage& message);
   bool handle(const From& from, wire::Append& append);
   bool handle(const From& from, wire::Tail& tail);
   bool handle(const From& from, wire::Status& status);
@@ -279,6 +281,26 @@ bool Replica::Parts::handle(const From& from, Message& message) {
   return true;
 }
 
+// To anything but a transfer, a successor is a stray of its place.
+bool Replica::Parts::on_guest_message(From from, wire::PeerMessage& message) {
+  if (const auto* status = std::get_if<wire::Status>(&message)) {
+    return roster.hear_guest(from, from.run, *status, from.source);
+  }
+  if (!roster.is_guest(from)) return false;
+  from.from = context.guest();
+  return std::visit(
+      [&]<class Message>(Message& held) {
+        if constexpr (std::same_as<Message, wire::ChunkAsk> ||
+                      std::same_as<Message, wire::ChunkPiece> ||
+                      std::same_as<Message, wire::ChunkRefusal> ||
+                      std::same_as<Message, wire::SnapshotRefused>) {
+          return handle(from, held);
+        }
+        return false;
+      },
+      message);
+}
+
 // Releases before the previous one state no readiness. To this replica, such a run is down.
 bool Replica::Parts::is_too_old(ReplicaId peer, Run run, const wire::PeerMessage& message) {
   if (too_old_runs[peer] == run) return true;
@@ -294,8 +316,12 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   wire::PeerHeader header;
   wire::PeerMessage message;
   Reader reader(datagram.message);
-  if (!reader.get(header, message) || !contains(context.others(), header.from)) return false;
+  if (!reader.get(header, message) || header.from >= context.size()) return false;
   if (!contains(header.to, context.id)) return false;
+  // A replica and its successor share a place. They need each other only in a group of one.
+  const bool of_own_place = header.from == context.id;
+  if (of_own_place && context.size() > 1) return header.incarnation != context.incarnation;
+  if (of_own_place && context.votes() && !roster.is_guest(header)) return true;
   last_runs[header.from] = datagram.run;
   if (silenced || is_too_old(header.from, datagram.run, message)) return true;
   if (header.format >= wire::kStaysFormat && context.pledged < wire::kStaysFormat) {
@@ -307,6 +333,7 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   node.observe_term(header.term);
   const bool stray = roster.is_stray(header, datagram.run, datagram.from);
   const From from{{header, datagram.from, stray}, datagram.run, reader.rest()};
+  if (on_guest_message(from, message) || of_own_place) return true;
   const bool was_split = context.split.has_value();
   const bool understood = std::visit([&](auto& held) { return handle(from, held); }, message);
   if (node.left_behind()) {
@@ -406,7 +433,7 @@ Instant Replica::poll() {
   parts.order();
   parts.node.advance_commit();
   parts.node.poll();
-  if (!parts.node.awaits_witnesses()) {
+  if (!parts.node.awaits_witnesses() || parts.context.tutored) {
     parts.catch_up.poll(parts.applier.log_has_room());
   }
   parts.applier.poll();
@@ -426,8 +453,21 @@ Instant Replica::poll() {
 
 bool Replica::hand_over(ReplicaId to) { return leads() && parts_->node.leader()->hand_over(to); }
 
-bool Replica::replace(ReplicaId id, const std::string& name) {
-  return leads() && parts_->node.leader()->replace(id, name);
+std::string Replica::tutor(const Replacement& replacement) {
+  const peers::Context& context = parts_->context;
+  if (replacement.id >= context.size()) return "the group has no such replica";
+  if (context.membership.votes(replacement.id, replacement.successor)) return "it votes already";
+  // Only the leader refuses this, or two operators could each get some of the replicas.
+  if (leads() && parts_->roster.has_another_guest(replacement)) {
+    return "another machine is catching up to replace replica " +
+           std::to_string(context.guests_place);
+  }
+  parts_->roster.tutor(replacement);
+  return {};
+}
+
+std::string Replica::replace(const Replacement& replacement) {
+  return leads() ? parts_->node.leader()->replace(replacement) : "it no longer leads";
 }
 
 VouchAnswer Replica::vouch() {

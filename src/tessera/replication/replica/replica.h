@@ -99,9 +99,11 @@ class Replica {
 
   // Passes leadership to `to`, or to the best follower for kNoReplica. False unless it leads.
   bool hand_over(ReplicaId to);
-  // Moves a place to a new machine, which then joins by itself. False unless it leads, no other
-  // change is under way, and `id` is another replica.
-  bool replace(ReplicaId id, const std::string& name);
+  // These two return why they refuse, or nothing.
+  // Lets a successor catch up from this replica for the next few seconds.
+  std::string tutor(const Replacement& replacement);
+  // Has this leader move a place to a new machine, which then joins by itself.
+  std::string replace(const Replacement& replacement);
   // The operator's word that its machine has only rebooted, so that its disk is its newest.
   [[nodiscard]] VouchAnswer vouch();
   // Gives up the way back to releases without this format. Every peer that hears of it does the

@@ -101,6 +101,12 @@ Duration StatusSender::least_gap() const {
   return std::clamp<Duration>(1000us * roster_.grant().grant.commit_ms / 32, kMinGap, slow_gap());
 }
 
+void StatusSender::tell_guest() {
+  if (context_.guests_place == kNoReplica || context_.now < told_guest_ + slow_gap()) return;
+  told_guest_ = context_.now;
+  post_.to_guest(sent_);
+}
+
 void StatusSender::send() {
   const bool room = from_.applier.log_has_room();
   hangs_.look(room);
@@ -117,6 +123,7 @@ void StatusSender::send() {
   next.state = from_.agreement.state_at(next.applied);
   roster_.stamp(next);
   sent_ = next;
+  tell_guest();
   if (consensus::Follower* follower = from_.node.follower()) {
     next.resend_from = follower->take_resend_request();
   }

@@ -44,6 +44,7 @@ class StatusSender {
   [[nodiscard]] Duration least_gap() const;
   // Between statuses that nothing quick waits for.
   [[nodiscard]] Duration slow_gap() const { return context_.settings.heartbeat / 4; }
+  void tell_guest();
   void send();
 
   peers::Context& context_;
@@ -55,6 +56,7 @@ class StatusSender {
 
   wire::Status sent_;
   Instant told_all_;
+  Instant told_guest_;
   Instant sent_at_;
   Instant due_;
   Instant offered_;

@@ -64,7 +64,8 @@ std::optional<Index> CatchUp::best_commit() const {
     return roster_[leader].status.commit;
   }
   std::optional<Index> best;
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
+  if (context_.size() == 1) best = context_.commit;  // Its tutor may be gone.
+  for (ReplicaId id = 0; id < context_.sources(); ++id) {
     if (id != context_.id && roster_.heard_within(id, context_.settings.election_timeout * 2)) {
       best = std::max(best.value_or(Index{}), roster_[id].status.commit);
     }
@@ -146,7 +147,7 @@ Index CatchUp::have(const consensus::Follower& follower) const {
 // This may be the only replica with a whole state that clients hear.
 bool CatchUp::trails_unheard_leader(Index held, Index goal) {
   bool others_led = false;
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
+  for (ReplicaId id = 0; id < context_.sources(); ++id) {
     const ReplicaId leader = roster_[id].status.leader;
     others_led |= roster_.alive(id) && leader < context_.size() && !roster_.alive(leader);
   }
@@ -201,7 +202,9 @@ void CatchUp::decide(consensus::Follower& follower) {
   const uint64_t allowed = context_.catching_up             ? limit / 8 + on_the_way
                            : context_.now < settling_until_ ? limit + 2 * on_the_way
                                                             : limit;
-  const bool wanted = trails_unheard_leader(held, goal) || out_of_reach || behind_ > allowed;
+  // No leader sends entries to a successor, so it goes on fetching them.
+  const bool wanted =
+      trails_unheard_leader(held, goal) || out_of_reach || behind_ > allowed || context_.tutored;
   if (wanted == context_.catching_up) return;
   context_.catching_up = wanted;
   settling_until_ = context_.now + 4 * kTripsBehind * roster_.distance();
@@ -219,8 +222,8 @@ ReplicaId CatchUp::pick_source(Able able) {
   std::tuple<Instant, bool, bool> best_rank;
   const ReplicaSet trailing =
       ~roster_.paths().prompt_among(roster_.all_alive() & context_.others());
-  for (size_t step = 1; step <= context_.size(); ++step) {
-    const auto id = static_cast<ReplicaId>((last_source_ + step) % context_.size());
+  for (size_t step = 1; step <= context_.sources(); ++step) {
+    const auto id = static_cast<ReplicaId>((last_source_ + step) % context_.sources());
     if (id == context_.id || !roster_.alive(id) || !able(roster_[id].status)) continue;
     const bool busy = contains(trailing, id) || roster_[id].status.lags();
     const std::tuple rank(std::max(shunned_until_[id], context_.now), busy, id == context_.leader);
@@ -275,7 +278,7 @@ bool CatchUp::offers_entries(const wire::Status& peer) const {
 
 // Only one peer has spilled the entries, and a hiccup there must not cost a whole snapshot.
 bool CatchUp::awaits_spill() const {
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
+  for (ReplicaId id = 0; id < context_.sources(); ++id) {
     const wire::Status& peer = roster_[id].status;
     if (roster_.heard_lately(id) && offers_entries(peer) && peer.base >= next_) {
       return context_.now < wanting_since_ + kShunTime;
@@ -286,7 +289,7 @@ bool CatchUp::awaits_spill() const {
 
 // Not from a peer that had just failed when the snapshot began, or a long one would never end.
 bool CatchUp::entries_turned_up(const SnapshotFetch& fetch) const {
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
+  for (ReplicaId id = 0; id < context_.sources(); ++id) {
     if (id != context_.id && roster_.alive(id) && offers_entries(roster_[id].status) &&
         shunned_until_[id] <= fetch.began()) {
       return true;
@@ -373,7 +376,7 @@ void CatchUp::on_installed(ReplicaId source, bool whole) {
 }
 
 bool CatchUp::in_reach(const consensus::Follower& follower) const {
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
+  for (ReplicaId id = 0; id < context_.sources(); ++id) {
     const wire::Status& peer = roster_[id].status;
     if (roster_.alive(id) && peer.base <= have(follower) && peer.commit > have(follower))
       return true;
@@ -417,7 +420,7 @@ void CatchUp::note_headway() {
 }
 
 bool CatchUp::has_a_source() const {
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
+  for (ReplicaId id = 0; id < context_.sources(); ++id) {
     const wire::Status& peer = roster_[id].status;
     if (id != context_.id && roster_.alive(id) && contains(peer.hears, context_.id) && !peer.lags())
       return true;

@@ -115,7 +115,7 @@ void Source::end_lease(ReplicaId peer) {
 }
 
 void Source::poll() {
-  for (ReplicaId peer = 0; peer < context_.size(); ++peer) {
+  for (ReplicaId peer = 0; peer <= context_.guest(); ++peer) {
     if (leases_[peer] && context_.now > leases_[peer]->used + kLeaseLife) end_lease(peer);
   }
   spill_.poll();

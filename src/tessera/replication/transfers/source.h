@@ -49,7 +49,7 @@ class Source {
   Snapshots& snapshots_;
   const SelfCheck& self_check_;
   Spill& spill_;
-  std::array<std::optional<Lease>, kMaxReplicas> leases_;
+  std::array<std::optional<Lease>, kMaxPeerSlots> leases_;
   uint64_t last_snapshot_id_ = 0;
   std::set<std::pair<ReplicaId, uint64_t>> reads_;  // The transfers that wait for the disk.
   Bytes scratch_;

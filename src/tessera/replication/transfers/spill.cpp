@@ -28,8 +28,9 @@ std::optional<Index> Spill::need_of(ReplicaId peer) const {
 }
 
 bool Spill::is_next_after(ReplicaId peer, Index need) const {
+  const ReplicaId place = peer == context_.guest() ? context_.guests_place : peer;
   for (size_t step = 1; step < context_.size(); ++step) {
-    const auto id = static_cast<ReplicaId>((peer + step) % context_.size());
+    const auto id = static_cast<ReplicaId>((place + step) % context_.size());
     if (id == context_.leader) continue;
     if (id == context_.id) return true;
     if (roster_.alive(id) && roster_[id].status.gives_after() <= need) return false;
@@ -63,7 +64,7 @@ void Spill::poll() {
   const ReplicaSet before = std::exchange(served_, 0);
   need_.reset();
   fetched_ = false;
-  for (ReplicaId peer = 0; peer < context_.size(); ++peer) {
+  for (ReplicaId peer = 0; peer < context_.slots(); ++peer) {
     const std::optional<Index> need = need_of(peer);
     if (peer == context_.id || has_left(peer) || !need) continue;
     const wire::Status& status = roster_[peer].status;

@@ -71,8 +71,8 @@ class Spill {
   SpillFile* file_;
 
   Instant next_poll_;
-  std::array<std::optional<Index>, kMaxReplicas> copying_after_;  // The log's base as each began.
-  std::array<Sighting, kMaxReplicas> last_moved_;
+  std::array<std::optional<Index>, kMaxPeerSlots> copying_after_;  // The log's base as each began.
+  std::array<Sighting, kMaxPeerSlots> last_moved_;
   ReplicaSet served_ = 0;
   bool fetched_ = false;       // One of them is catching up.
   std::optional<Index> need_;  // The least of theirs.

@@ -4,9 +4,9 @@
 
 #include "tessera/base/time.h"
 #include "tessera/replication/wire/grant.h"
-#include "tessera/replication/wire/membership.h"
 #include "tessera/replication/wire/ranges.h"
 #include "tessera/replication/wire/stages.h"
+#include "tessera/replication/wire/whereabouts.h"
 
 namespace tessera::wire {
 
@@ -99,8 +99,13 @@ struct ParcelAsk {
   BodyName body;
 };
 
+// Asks for the group's members.
 struct MembersAsk {
   using Growable = void;
+  // If it is there, it also asks for the whereabouts of any group that are newer than these.
+  std::optional<std::vector<Whereabouts::Version>> known;
+  // From another group's replica: where that group is. It counts only under the operator's key.
+  std::optional<Whereabouts> own;
 };
 
 using ToReplica = std::variant<BodyPiece, Submit, Probe, ParcelAsk, MembersAsk>;
@@ -189,8 +194,15 @@ struct Feedback {
   uint16_t relay_wait_ms = 0;
 };
 
-using ClientNews =
-    std::variant<ParcelPiece, BodyMissing, BodyGone, BodiesPending, Membership, ParcelGone>;
+// Reads only the start of one.
+struct FeedbackHead {
+  using Growable = void;
+  ReplicaId from = 0;
+  ReplicaId leader = kNoReplica;
+};
+
+using ClientNews = std::variant<ParcelPiece, BodyMissing, BodyGone, BodiesPending, Membership,
+                                ParcelGone, Whereabouts>;
 
 struct ToClient {
   Feedback feedback;

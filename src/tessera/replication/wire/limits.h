@@ -9,6 +9,8 @@ constexpr uint8_t kWireVersion = 3;
 
 // A set of replicas is one byte, and five is what the product is measured with.
 constexpr size_t kMaxReplicas = 7;
+// A replica keeps track of each place, and of one guest. See peers::Roster::tutor.
+constexpr size_t kMaxPeerSlots = kMaxReplicas + 1;
 
 // What sealing adds to a message at most: version, key kind, group, run, counter, salt and tag.
 constexpr size_t kSealBytes = 1 + 1 + 2 + 16 + 8 + 8 + 16;

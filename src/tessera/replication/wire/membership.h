@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,22 @@ struct Membership {
            members[id].incarnation == incarnation;
   }
   bool operator==(const Membership&) const = default;
+};
+
+// Programs whose newest format is older let no successor catch up before it has its place.
+constexpr uint8_t kTutoringFormat = 6;
+
+// An operator's wish to move a place to another machine.
+struct Replacement {
+  using Growable = void;
+  ReplicaId id = 0;
+  std::string name;  // "HOST:PORT".
+  // The place as the operator saw it, and so the incarnation that is to lose its vote. If the place
+  // has changed since, nothing is done. Without it, any voter goes.
+  std::optional<Member> was;
+  // The one that runs at `name`, or kNone if nothing does yet.
+  Incarnation successor = Incarnation::kNone;
+  bool operator==(const Replacement&) const = default;
 };
 
 inline Membership founding_membership(size_t replicas) {

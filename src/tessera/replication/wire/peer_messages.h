@@ -281,6 +281,7 @@ struct SnapshotRefused {
 
 struct PeerHeader {
   using Growable = void;
+  static constexpr size_t kFirstFields = 7;
   ReplicaId from = 0;
   Incarnation incarnation = Incarnation::kNone;
   NameTag name;  // What its cluster file called it when it started.
@@ -291,8 +292,10 @@ struct PeerHeader {
   // As in peers::Context.
   uint8_t format = kOldestFormat;
   uint8_t pledged = kOldestFormat;
+  // Only with a status for a successor: that one's incarnation. See peers::Roster::tutor.
+  Incarnation tutors = Incarnation::kNone;
 };
-// With a term below 2^56.
+// With a term below 2^56, and without `tutors`.
 constexpr size_t kMaxPeerHeaderBytes = 1 + 1 + 10 + 4 + 8 + 1 + 2 + 1 + 3;
 
 using PeerMessage =

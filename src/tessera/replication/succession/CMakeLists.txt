@@ -1,0 +1,1 @@
+tessera_module(succession USES replica PRIVATE_LIBS fmt::fmt)
