@@ -1234,6 +1234,27 @@ paths:
                   status: {type: string, enum: [ok]}
         default: {$ref: "#/components/responses/Problem"}
 
+  /readyz:
+    get:
+      operationId: getReadiness
+      tags: [reads]
+      security: []
+      summary: See which groups the gateway cannot reach
+      parameters:
+        - {name: all, in: query, schema: {type: boolean}, description: Give 503 unless it reaches every group}
+      responses:
+        "200":
+          description: It reaches a group that has a leader
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Readiness"}
+        "503":
+          description: It reaches none, or with `all` not every one
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Readiness"}
+        default: {$ref: "#/components/responses/Problem"}
+
 components:
   securitySchemes:
     sale: {type: http, scheme: bearer, description: 'A token of sale.token. Outside its scopes, it gets 403'}
@@ -1398,6 +1419,20 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:
+    Readiness:
+      type: object
+      required: [status, unreachable]
+      properties:
+        status: {type: string, enum: [ok, degraded, unavailable]}
+        unreachable:
+          type: array
+          description: The groups in which no replica that hears a leader has answered for 4 s
+          items:
+            type: object
+            required: [group, reason]
+            properties:
+              group: {type: integer}
+              reason: {type: string}
     Decimal: {type: string, pattern: "^[0-9]{1,20}$", description: A number below 2^64}
     EventId:
       type: string

@@ -789,6 +789,15 @@ GetClusterAnswer = TypedDict("GetClusterAnswer", {
 GetHealthAnswer = TypedDict("GetHealthAnswer", {
     "status": Literal["ok"],
 })
+ReadinessUnreachableItem = TypedDict("ReadinessUnreachableItem", {
+    "group": int,
+    "reason": str,
+})
+Readiness = TypedDict("Readiness", {
+    "status": Literal["ok", "degraded", "unavailable"],
+    # The groups in which no replica that hears a leader has answered for 4 s
+    "unreachable": list[ReadinessUnreachableItem],
+})
 
 _create_hold = Route(name='create_hold', method='POST', path=['/v1/events/', '/holds'], query=[],
     body='application/json', parts=[], keyed=True, batched=True)
@@ -896,6 +905,8 @@ _get_metrics = Route(name='get_metrics', method='GET', path=['/metrics'], query=
     parts=[], keyed=False, batched=False)
 _get_health = Route(name='get_health', method='GET', path=['/healthz'], query=[], body='', parts=[],
     keyed=False, batched=False)
+_get_readiness = Route(name='get_readiness', method='GET', path=['/readyz'], query=['all'], body='',
+    parts=[], keyed=False, batched=False)
 
 
 class Operations:
@@ -1369,3 +1380,10 @@ class Operations:
     ) -> Request[GetHealthAnswer]:
         """Check that the gateway itself is alive."""
         return Request(_get_health, [], {}, timeout)
+
+    @operation
+    def get_readiness(
+        self, *, all: bool = ABSENT, timeout: float | None = None
+    ) -> Request[Readiness]:
+        """See which groups the gateway cannot reach."""
+        return Request(_get_readiness, [], {"all": all}, timeout)

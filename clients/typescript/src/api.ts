@@ -785,6 +785,15 @@ export interface GetClusterAnswer {
 export interface GetHealthAnswer {
   status: "ok";
 }
+export interface ReadinessUnreachableItem {
+  group: number;
+  reason: string;
+}
+export interface Readiness {
+  status: "ok" | "degraded" | "unavailable";
+  /** The groups in which no replica that hears a leader has answered for 4 s */
+  unreachable: Array<ReadinessUnreachableItem>;
+}
 
 export interface CreateHoldFields extends WriteOptions {
   buyer: Decimal | bigint | number;
@@ -1266,6 +1275,13 @@ export interface GetHealthFields extends ReadOptions {
 const getHealth: Route = {name: "getHealth", method: "GET", path: ["/healthz"], query: [], body: "",
   parts: [], keyed: false, batched: false};
 
+export interface GetReadinessFields extends ReadOptions {
+  /** Give 503 unless it reaches every group */
+  all?: boolean;
+}
+const getReadiness: Route = {name: "getReadiness", method: "GET", path: ["/readyz"], query: ["all"],
+  body: "", parts: [], keyed: false, batched: false};
+
 export abstract class Operations {
   protected abstract call<T>(route: Route, at: unknown[], fields?: object): Promise<T>;
 
@@ -1543,5 +1559,10 @@ export abstract class Operations {
   /** Check that the gateway itself is alive. */
   getHealth(fields?: GetHealthFields): Promise<GetHealthAnswer> {
     return this.call(getHealth, [], fields);
+  }
+
+  /** See which groups the gateway cannot reach. */
+  getReadiness(fields?: GetReadinessFields): Promise<Readiness> {
+    return this.call(getReadiness, [], fields);
   }
 }

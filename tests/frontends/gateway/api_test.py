@@ -147,6 +147,7 @@ class Operations(ClusterTest):
         for group in operator.get("/v1/cluster")["groups"]:
             self.assertEqual(len(group["replicas"]), 3)
         self.assertEqual(operator.get("/healthz")["status"], "ok")
+        eventually(lambda: operator.get("/readyz?all=true")["status"] == "ok")
         self.assertGreater(operator.metrics()["tessera_gateway_bodies_total"], 0)
 
     def correct(self) -> None:
@@ -197,7 +198,8 @@ class Operations(ClusterTest):
         source = contract.ROOT / "src/tessera"
         table = (source / "frontends/gateway/routes.cpp").read_text()
         routes = re.findall(r'\{"(\w+)", "(/\S+)"', table)
-        self.assertEqual({*routes, ("GET", "/healthz")}, set(contract.OPERATIONS))
+        self.assertEqual({*routes, ("GET", "/healthz"), ("GET", "/readyz")},
+                         set(contract.OPERATIONS))
         refusals = re.findall(r"X\(k\w+, (\w+),", (source / "tickets/api/status.h").read_text())
         codes = contract.SPEC["components"]["schemas"]["Problem"]["properties"]["code"]["enum"]
         self.assertEqual(set(refusals) - set(codes), {"ok"})

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "tessera/host/admin/names.h"
+#include "tessera/host/net/gazetteer.h"
 #include "tessera/host/os/clock.h"
 #include "tessera/tickets/json/build.h"
 #include "tessera/tickets/json/load.h"
@@ -61,7 +62,11 @@ ClusterView::ClusterView(const client::Options& options)
 // Groups are added, and machines replaced, while the gateway runs.
 void ClusterView::follow_file() {
   atlas_.refresh();
-  if (config::Cluster cluster = atlas_.cluster(); cluster.groups != admin_->cluster().groups)
+  config::Cluster cluster = atlas_.cluster();
+  for (size_t id = 0; id < cluster.groups.size(); ++id) {
+    cluster.groups[id].names = options_.gazetteer->names_given(id, cluster.groups[id].names);
+  }
+  if (cluster.groups != admin_->cluster().groups)
     admin_ = std::make_unique<admin::Client>(std::move(cluster), options_.keys);
 }
 

@@ -11,6 +11,7 @@
 #include "tessera/frontends/gateway/cluster_view.h"
 #include "tessera/frontends/gateway/date_names.h"
 #include "tessera/frontends/gateway/feeds.h"
+#include "tessera/frontends/gateway/lookout.h"
 #include "tessera/frontends/gateway/metrics.h"
 #include "tessera/frontends/gateway/overload.h"
 #include "tessera/frontends/gateway/public_maps.h"
@@ -44,6 +45,7 @@ struct Shared {
   const Options options;
   const std::string cluster_id =
       config::to_hex(std::bit_cast<std::array<uint8_t, sizeof(Uid)>>(options.client.cluster.id));
+  Lookout lookout{options.client};
   Rooms rooms;
   PublicMaps public_maps{options.access.public_events};
   EventCache events{bytes_to_cache()};
@@ -100,10 +102,14 @@ client::Operation operation_of(const http::Request& head) {
 }
 
 // What needs no token.
-std::optional<http::Response> find_public(const Target& target) {
+std::optional<http::Response> find_public(const Target& target, const Lookout& lookout) {
   if (target.segments.size() > 1) return std::nullopt;
   const std::string name(target.segments.empty() ? "" : target.segments.front());
   if (name == "healthz") return json_response(200, {{"status", "ok"}});
+  if (name == "readyz") {
+    const json::Value* all = target.query.if_contains("all");
+    return lookout.readiness(all != nullptr && *all != "false");
+  }
   return find_asset(name);
 }
 
@@ -227,7 +233,7 @@ class Handler final : public http::Handler {
       const Match& found = found_ = match(head.method, target.segments);
       admitted_ = &head;
       if (found.route == nullptr) {
-        if (!find_public(target)) return refuse_path(found.allowed);
+        if (!find_public(target, shared_->lookout)) return refuse_path(found.allowed);
         if (head.method != "GET") return refuse_path("GET");
         return http::Admission{};
       }
@@ -251,7 +257,7 @@ class Handler final : public http::Handler {
     }
     Target& target = target_;
     Match& found = found_;
-    if (found.route == nullptr) return exchange->respond(*find_public(target));
+    if (found.route == nullptr) return exchange->respond(*find_public(target, shared_->lookout));
     const std::optional<Urgency> urgency = urgency_of(*found.route);
     if (urgency ? !triage_.has_time_for(*urgency)
                 : triage_.is_pressed() && is_new_viewer(*found.route, request))
@@ -310,6 +316,8 @@ class Handler final : public http::Handler {
 }  // namespace
 
 std::unique_ptr<http::Server> start(Options options) {
+  options.client.gazetteer = std::make_shared<net::Gazetteer>(
+      net::Gazetteer::file_for(options.client.cluster.id, KeyKind::kSale));
   const auto shared = std::make_shared<Shared>(std::move(options));
   auto server = std::make_unique<http::Server>(shared->options.server, [shared](http::Loop& loop) {
     return std::make_unique<Handler>(shared, loop);
