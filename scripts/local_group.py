@@ -41,6 +41,17 @@ class Group:
         with open(self.log_of(replica), "ab") as log:
             self.processes[replica] = subprocess.Popen(command, stderr=log, env=self.environment)
 
+    def start_successor(self, replica: int) -> str:
+        """Starts it on the same port of another address, and returns that."""
+        name = self.addresses[replica].replace("127.0.", "127.1.")
+        home = self.folder / f"successor-{replica}"
+        command = [str(TESSERA), "serve", "-c", str(self.config), "-g", "0", "-r", str(replica),
+                   f"--name={name}", f"--data={home}/data", f"--marks={home}/marks", "--http=off"]
+        with open(self.log_of(REPLICAS + replica), "ab") as log:
+            self.processes[REPLICAS + replica] = subprocess.Popen(command, stderr=log,
+                                                                  env=self.environment)
+        return name
+
     def log_of(self, replica: int) -> Path:
         return self.folder / f"logs/g0-r{replica}.log"
 

@@ -21,12 +21,16 @@ constexpr Duration kPause = 20ms;
 using Statuses = std::vector<admin::Answered<admin::Status>>;
 using Digests = std::vector<admin::Answered<admin::StateDigest>>;
 
+config::Cluster newest_cluster(const Plan& plan) {
+  return plan.cluster_file.empty() ? plan.cluster : config::load_cluster(plan.cluster_file);
+}
+
 // An operator's client that follows a replica to a new address, once its peers tell of one.
 class Finder {
  public:
   explicit Finder(const Plan& plan)
       : keys_(plan.keys),
-        cluster_(plan.cluster),
+        cluster_(newest_cluster(plan)),
         members_since_(cluster_.groups.size()),
         admin_(std::make_unique<admin::Client>(cluster_, keys_)) {}
 
@@ -66,7 +70,9 @@ class Finder {
 
 // An idle log never reaches an index ahead of it, so this orders reads until it is stopped.
 void push_log(const Plan& plan, GroupId group, const std::stop_token& stop) {
-  client::Client client(plan.client_options(KeyKind::kSale));
+  client::Options options = plan.client_options(KeyKind::kSale);
+  options.cluster = newest_cluster(plan);
+  client::Client client(std::move(options));
   while (sleep_until(net::now() + kPause, stop)) {
     client.call({.event = api::group_scope(group), .command = api::Locate{}, .timeout = 200ms});
   }
@@ -221,8 +227,7 @@ Comparison compare_replicas(const Plan& plan, bool all_must_answer) {
   std::vector<std::future<Comparison>> groups;
   groups.reserve(plan.cluster.groups.size());
   // A group may have retired since the run began.
-  const config::Cluster now =
-      plan.cluster_file.empty() ? plan.cluster : config::load_cluster(plan.cluster_file);
+  const config::Cluster now = newest_cluster(plan);
   for (size_t group = 0; group < plan.cluster.groups.size(); ++group) {
     if (group < now.groups.size() && now.groups[group].retired) continue;
     groups.push_back(std::async(std::launch::async, [&plan, group, all_must_answer] {
