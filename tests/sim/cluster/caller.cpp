@@ -10,27 +10,24 @@ Operation operation_on(api::EventId scope, const api::Command& command) {
   return operation;
 }
 
-Caller::Route::Route(Caller& caller, const std::vector<Address>& addresses)
-    : file(addresses),
-      channel(caller.identity_, caller.cluster_.settings(), addresses.size(), file,
+Caller::Route::Route(Caller& caller, const Cluster::Group& generation)
+    : to(generation),
+      file(to.addresses),
+      channel(caller.identity_, caller.cluster_.settings(), to.addresses.size(), file,
               caller.socket_) {}
 
 Caller::Caller(Cluster& cluster, Ip ip, KeyKind key, GroupId groups, std::function<Instant()> poll)
     : cluster_(cluster),
       identity_{cluster.random().uid(), cluster.random().uid(), key},
       process_(
-          cluster.scheduler(), [] {},
+          cluster.scheduler(), [this] { follow_recoveries(); },
           [this, poll = std::move(poll)] {
             const Instant due = poll ? poll() : kNever;
             return std::min(due, router_.poll(cluster_.now()));
           }),
-      socket_(cluster.fabric(), {ip, 9000}, identity_.run,
-              [this](const PacketPtr& packet) {
-                process_.post([this, packet] {
-                  router_.on_datagram(Cluster::group_at(packet->from.ip), packet->datagram(),
-                                      cluster_.now());
-                });
-              }),
+      socket_(
+          cluster.fabric(), {ip, 9000}, identity_.run,
+          [this](const PacketPtr& packet) { process_.post([this, packet] { receive(*packet); }); }),
       router_(*this, [this](uint32_t ticket, const channel::Completion& completion, GroupId) {
         end(ticket, completion);
       }) {
@@ -46,7 +43,27 @@ void Caller::reread_file() {
 
 channel::Channel* Caller::find(GroupId group) {
   if (!known_.contains(group) || is_retired(group)) return nullptr;
-  return &routes_.try_emplace(group, *this, cluster_.group(group).addresses).first->second.channel;
+  Route*& route = routes_[group];
+  if (route == nullptr) route = &all_routes_.emplace_back(*this, as_heard(group));
+  return &route->channel;
+}
+
+void Caller::follow_recoveries() {
+  for (auto& [group, route] : routes_) {
+    const Cluster::Group& newest = as_heard(group);
+    if (&route->to == &newest) continue;
+    channel::Channel& old = std::exchange(route, &all_routes_.emplace_back(*this, newest))->channel;
+    old.expire([](uint64_t /*scope*/) { return true; });
+    old.poll(cluster_.now());
+  }
+}
+
+void Caller::receive(const Packet& packet) {
+  const auto route = routes_.find(Cluster::group_at(packet.from.ip));
+  if (route == routes_.end() ||
+      std::ranges::count(route->second->to.addresses, packet.from.ip, &Address::ip) == 0)
+    return;
+  router_.on_datagram(route->first, packet.datagram(), cluster_.now());
 }
 
 void Caller::call(const Operation& operation, Duration timeout, Done done) {

@@ -26,12 +26,18 @@ class Caller final : private routing::Channels {
   void learn(const api::GroupNames& names, bool /*current*/) override {
     known_.insert(names.group);
   }
+  // It hears of each recovery after `known` this much later, and until then calls the old machines.
+  void set_news_delay(Duration delay, Instant known) {
+    news_delay_ = delay;
+    informed_ = known;
+  }
   bool can_reach(api::EventId scope) { return router_.can_reach(scope); }
   Process& process() { return process_; }
 
  private:
   struct Route {
-    Route(Caller& caller, const std::vector<Address>& addresses);
+    Route(Caller& caller, const Cluster::Group& generation);
+    const Cluster::Group& to;
     ClusterFile file;
     channel::Channel channel;
   };
@@ -40,6 +46,12 @@ class Caller final : private routing::Channels {
   size_t bound() override { return known_.empty() ? 0 : *known_.rbegin() + 1; }
   bool is_retired(GroupId group) override { return retired_.contains(group); }
 
+  const Cluster::Group& as_heard(GroupId group) {
+    return cluster_.group_as_of(group, std::max(informed_, cluster_.now() - news_delay_));
+  }
+  // Sends the calls that are open with an earlier generation to the new one.
+  void follow_recoveries();
+  void receive(const Packet& packet);
   void insist(const Operation& operation,
               const std::function<void(const std::optional<api::Result>&, Stamp)>& done);
   void end(uint32_t ticket, const channel::Completion& completion);
@@ -52,7 +64,10 @@ class Caller final : private routing::Channels {
   std::vector<Done> open_;  // By ticket.
   Process process_;
   Socket socket_;
-  std::map<GroupId, Route> routes_;
+  Duration news_delay_{};
+  Instant informed_ = Instant::min();
+  std::deque<Route> all_routes_;  // The router may still poll one that has been replaced.
+  std::map<GroupId, Route*> routes_;
   routing::Router router_;
 };
 

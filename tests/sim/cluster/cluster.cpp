@@ -3,6 +3,7 @@
 #include "sim/harness/violation.h"
 #include "tessera/base/hooks.h"
 #include "tessera/tickets/inventory/catalogue.h"
+#include "tessera/tickets/service/ticket_service.h"
 
 namespace tessera::sim {
 
@@ -14,17 +15,11 @@ std::set<api::EventId> events_on_sale(moves::Custody& custody) {
   return events;
 }
 
-Cluster::Group::Group(Cluster& cluster, GroupId id, size_t replicas, uint8_t format)
-    : oracle(cluster.scheduler_, replicas),
-      service(0us, id, std::bind_front(&Cluster::watch, &cluster, id)) {
-  for (Ip place = 0; place < replicas; ++place) addresses.push_back({id * kBlock + place, 7000});
-  const Surroundings around{
-      cluster.scheduler_, cluster.fabric_, oracle, service, cluster.settings_, 0us};
-  for (size_t place = 0; place < replicas; ++place) {
-    Node& node = nodes.emplace_back(around, place, addresses);
-    node.found(format);
-    node.start();
-  }
+Cluster::Group::Group(Cluster& cluster, GroupId number, size_t replicas, Ip first_ip)
+    : id(number),
+      oracle(cluster.scheduler_, replicas),
+      service(0us, id, std::bind_front(&Cluster::watch, &cluster, std::ref(*this))) {
+  for (Ip place = 0; place < replicas; ++place) addresses.push_back({first_ip + place, 7000});
 }
 
 Node* Cluster::Group::leader() {
@@ -48,7 +43,64 @@ Cluster::Cluster(uint64_t seed, int verbosity, const Settings& settings, size_t 
     : settings_(settings),
       scheduler_(seed, verbosity),
       fabric_(scheduler_, settings.max_datagram_bytes) {
-  while (groups_.size() < groups) groups_.emplace_back(*this, size(), replicas, format);
+  while (groups_.size() < groups) {
+    groups_.push_back(&generations_.emplace_back(*this, size(), replicas, size() * kBlock));
+    found(*groups_.back(), format, nullptr);
+  }
+}
+
+void Cluster::found(Group& group, uint8_t format,
+                    const std::shared_ptr<state::MemoryBackend>& state) {
+  const Surroundings around{scheduler_, fabric_, group.oracle, group.service, settings_, 0us};
+  for (size_t place = 0; place < group.addresses.size(); ++place) {
+    Node& node = group.nodes.emplace_back(around, place, group.addresses);
+    if (state) node.restore({{}, state, Incarnation::kFounder});
+    node.found(format);
+    node.start();
+  }
+}
+
+Cluster::Remains Cluster::save(GroupId id) {
+  Group& source = group(id);
+  const Index applied = source.applied;
+  Remains remains{&source};
+  run_until("a checkpoint", 10s, [&] {
+    Node* const node = source.leader();
+    if (node == nullptr) return false;
+    remains.state = node->checkpoint();
+    if (checkpoint_index(remains.state->meta()) >= applied) return true;
+    node->tell([](replica::Replica& replica) { replica.checkpoint([] {}); });
+    return false;
+  });
+  return remains;
+}
+
+void Cluster::recover(const Remains& remains) {
+  const GroupId id = remains.of->id;
+  const Group& old = group(id);
+  Group& next = generations_.emplace_back(*this, id, old.addresses.size(),
+                                          old.addresses.front().ip + kRecoveryOffset);
+  next.generation = generation_after(old.generation, true_time(now()), random().next());
+  next.founded = now();
+  groups_[id] = &next;
+
+  const std::shared_ptr<state::MemoryBackend> state = remains.state->clone();
+  CheckpointMeta meta = decode_meta(state->meta().value()).value();
+  scheduler_.trace(1, "group {} is recovered from entry {} of {}", id, number(meta.index),
+                   number(old.applied));
+  meta.membership = founding_membership(next.addresses.size());
+  service::TicketService built(state, id, bytes_of(Tickets::kSecret));
+  built.note_loss(next.generation, meta.index, true_time(now()));
+  built.freeze(encode_meta(meta))();
+  next.applied = meta.index;
+  next.oracle.begin_after(remains.of->oracle, meta.index);
+  if (watcher_) watcher_(next, built.custody());
+  found(next, kLogFormat, state);
+}
+
+Cluster::Group& Cluster::group_as_of(GroupId id, Instant when) {
+  return *std::find_if(generations_.rbegin(), generations_.rend(),
+                       [&](const Group& group) { return group.id == id && group.founded <= when; });
 }
 
 void Cluster::switch_format(GroupId id) {
@@ -59,10 +111,11 @@ void Cluster::switch_format(GroupId id) {
   });
 }
 
-void Cluster::watch(GroupId id, Index index, moves::Custody& custody) {
-  Group& group = groups_[id];
+void Cluster::watch(Group& group, Index index, moves::Custody& custody) {
   if (index <= group.applied) return;
   group.applied = index;
+  const GroupId id = group.id;
+  if (&group != groups_[id]) return watcher_ ? watcher_(group, custody) : void();
   const std::set<api::EventId> selling = events_on_sale(custody);
   watch_freezes(group, selling, custody.holdings());
   group.selling.clear();
@@ -72,6 +125,7 @@ void Cluster::watch(GroupId id, Index index, moves::Custody& custody) {
             event);
   }
   group.selling = selling;
+  if (watcher_) watcher_(group, custody);
 
   moves::Holdings& holdings = custody.holdings();
   group.state = holdings.standing.own().state;
@@ -97,12 +151,12 @@ void Cluster::watch(GroupId id, Index index, moves::Custody& custody) {
 
 void Cluster::watch_enrolment(GroupId id, const moves::Holdings& holdings) {
   const bool waits = holdings.standing.waits();
-  require(!waits || !groups_[id].enrolled, "enrolment: group {} waits again", id);
+  require(!waits || !groups_[id]->enrolled, "enrolment: group {} waits again", id);
   require(!waits || (holdings.tenants.event_count() == 0 && holdings.tenants.in_transit().empty()),
           "enrolment: group {} has an event while it waits", id);
-  groups_[id].enrolled = !waits;
+  groups_[id]->enrolled = !waits;
   for (GroupId other = 0; other < size(); ++other) {
-    Group& group = groups_[other];
+    Group& group = *groups_[other];
     group.written_off |=
         holdings.catalogue.closure_of(other) == inventory::Catalogue::Closure::kWrittenOff;
     require(!group.written_off || !group.enrolled, "enrolment: group {} is also written off",
@@ -132,8 +186,8 @@ void Cluster::watch_freezes(Group& group, const std::set<api::EventId>& selling,
 
 std::vector<api::Standstill> Cluster::standstills() const {
   std::vector<api::Standstill> all = freezes_;
-  for (const Group& group : groups_)
-    std::ranges::copy(group.service.standstills(), std::back_inserter(all));
+  for (const Group* group : groups_)
+    std::ranges::copy(group->service.standstills(), std::back_inserter(all));
   return all;
 }
 
@@ -158,21 +212,21 @@ void Cluster::repeat(Duration gap, std::function<bool()> action) {
 
 void Cluster::switch_off(GroupId id) {
   scheduler_.trace(1, "group {} is switched off", id);
-  groups_[id].retired = true;
-  for (Node& node : groups_[id].nodes) node.cut_power();
+  groups_[id]->retired = true;
+  for (Node& node : groups_[id]->nodes) node.cut_power();
 }
 
 std::vector<GroupId> Cluster::running() const {
   std::vector<GroupId> ids;
   for (GroupId id = 0; id < size(); ++id) {
-    if (!groups_[id].retired) ids.push_back(id);
+    if (!groups_[id]->retired) ids.push_back(id);
   }
   return ids;
 }
 
 std::optional<GroupId> Cluster::seller_of(api::EventId event) const {
   for (GroupId id = 0; id < size(); ++id) {
-    if (groups_[id].selling.contains(api::tenant_of(event))) return id;
+    if (groups_[id]->selling.contains(api::tenant_of(event))) return id;
   }
   return std::nullopt;
 }
@@ -180,11 +234,12 @@ std::optional<GroupId> Cluster::seller_of(api::EventId event) const {
 std::string Cluster::summary() {
   std::string text;
   for (const GroupId id : running()) {
-    Group& group = groups_[id];
+    Group& group = *groups_[id];
     text += fmt::format("  group {} is {}, {} a leader, and sells {}\n", id, name_of(group.state),
                         group.leader() != nullptr ? "has" : "lacks", fmt::join(group.selling, " "));
     moves::Custody* custody = group.newest_state();
     if (custody == nullptr) continue;
+    if (custody->holdings().group.is_unsettled()) text += "    it is unsettled\n";
     for (const auto& [event, known] : custody->holdings().tenants.records()) {
       text += fmt::format("    event {}: stay {} epoch {} peer {} bound for {} claims {}\n", event,
                           static_cast<int>(known.stay), known.epoch, known.peer,

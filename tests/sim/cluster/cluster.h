@@ -10,13 +10,17 @@ namespace tessera::sim {
 class Cluster {
  public:
   struct Group {
-    Group(Cluster& cluster, GroupId id, size_t replicas, uint8_t format);
+    // Its machines are empty, and off.
+    Group(Cluster& cluster, GroupId number, size_t replicas, Ip first_ip);
 
     // The running leader with the highest term, or null.
     Node* leader();
     // The state of a running replica that has applied all that any has, or null.
     moves::Custody* newest_state();
 
+    GroupId id;
+    Generation generation{};
+    Instant founded = Instant::min();
     Oracle oracle;
     Tickets service;
     std::vector<Address> addresses;
@@ -32,6 +36,14 @@ class Cluster {
     uint64_t arrivals = 0;
   };
 
+  // A group's state at some moment.
+  struct Remains {
+    const Group* of = nullptr;
+    std::shared_ptr<state::MemoryBackend> state;
+  };
+  // Sees the state of any generation of a group, as it is founded and after each entry.
+  using Watcher = std::function<void(const Group&, moves::Custody&)>;
+
   // Founds the groups and starts them.
   Cluster(uint64_t seed, int verbosity, const Settings& settings, size_t groups, size_t replicas,
           uint8_t format = kLogFormat);
@@ -40,7 +52,9 @@ class Cluster {
   static constexpr Ip kBlock = 10;
   static constexpr Ip kMoverOffset = 5;
   static constexpr Ip kFirstClientIp = 100;
-  static GroupId group_at(Ip ip) { return static_cast<GroupId>(ip / kBlock); }
+  // Each recovery is to new machines, whose IPs are a multiple of this higher.
+  static constexpr Ip kRecoveryOffset = 1000;
+  static GroupId group_at(Ip ip) { return static_cast<GroupId>(ip % kRecoveryOffset / kBlock); }
 
   void run_for(Duration duration);
   // Throws Violation, naming `what`, if that takes over `limit`.
@@ -53,7 +67,16 @@ class Cluster {
   // Marks it retired in the newest cluster file, and stops its machines for good.
   void switch_off(GroupId id);
 
-  Group& group(GroupId id) { return groups_[id]; }
+  // Runs until the group has a checkpoint with all that it has applied so far.
+  Remains save(GroupId id);
+  // What `tessera recover --accept-loss` does, if that state is all that it finds. It fences
+  // nothing: the old machines go on as they are, and only their sales no longer count.
+  void recover(const Remains& remains);
+  void watch_states(Watcher watcher) { watcher_ = std::move(watcher); }
+
+  // The newest generation, and the one that was the newest at that time.
+  Group& group(GroupId id) { return *groups_[id]; }
+  Group& group_as_of(GroupId id, Instant when);
   [[nodiscard]] GroupId size() const { return static_cast<GroupId>(groups_.size()); }
   // Those that are not retired.
   [[nodiscard]] std::vector<GroupId> running() const;
@@ -69,7 +92,8 @@ class Cluster {
   [[nodiscard]] const Settings& settings() const { return settings_; }
 
  private:
-  void watch(GroupId id, Index index, moves::Custody& custody);
+  void found(Group& group, uint8_t format, const std::shared_ptr<state::MemoryBackend>& state);
+  void watch(Group& group, Index index, moves::Custody& custody);
   void watch_enrolment(GroupId id, const moves::Holdings& holdings);
   void watch_freezes(Group& group, const std::set<api::EventId>& selling,
                      moves::Holdings& holdings);
@@ -78,7 +102,9 @@ class Cluster {
   Settings settings_;
   Scheduler scheduler_;
   Fabric fabric_;
-  std::deque<Group> groups_;
+  std::deque<Group> generations_;  // Of all groups, oldest first.
+  std::vector<Group*> groups_;
+  Watcher watcher_;
   std::vector<api::Arrival> arrivals_;
   std::map<api::EventId, std::pair<const Group*, Stamp>>
       stopped_;  // Where and when each last sold.

@@ -5,9 +5,10 @@
 namespace tessera::sim {
 namespace {
 
-constexpr std::array kSteps = {"claim",          "freeze", "undo",   "leave",   "open", "piece",
-                               "cancel",         "close",  "retire", "bequest", "note", "inquire",
-                               "cancel if idle", "enlist", "enrol",  "refusals"};
+constexpr std::array kSteps = {
+    "claim",  "freeze",      "undo",   "leave",   "open",           "piece",  "cancel", "close",
+    "retire", "bequest",     "note",   "inquire", "cancel if idle", "enlist", "enrol",  "refusals",
+    "bar",    "read stakes", "report", "revive",  "redirect",       "relist", "reopen"};
 static_assert(kSteps.size() == std::variant_size_v<moves::Step>);
 constexpr std::array kKinds = {"crash", "power cut", "partition", "leader cut off",
                                "pause", "wipe",      "checkpoint"};
@@ -57,7 +58,7 @@ void Faults::aim_at(const moves::Step& step, GroupId from, GroupId to, double ch
 
 void Faults::strike(GroupId id, Kind kind) {
   Cluster::Group& group = cluster_.group(id);
-  if (healed_ || group.retired) return;
+  if (healed_ || group.retired || id == spared_) return;
   const Duration duration = random_.skewed(10ms, 1500ms);
   cluster_.scheduler().trace(1, "{} in group {} for {} ms", kKinds[kind], id,
                              milliseconds(duration));
@@ -97,7 +98,10 @@ void Faults::strike(GroupId id, Kind kind) {
 void Faults::cut_off(const std::function<bool(Ip)>& inside, bool may_be_one_way,
                      Duration duration) {
   std::vector<Ip> all;
-  for (Ip ip = 0; ip < cluster_.size() * Cluster::kBlock; ++ip) all.push_back(ip);
+  for (GroupId id = 0; id < cluster_.size(); ++id) {
+    for (Ip ip = 0; ip < Cluster::kBlock; ++ip)
+      all.push_back(cluster_.group(id).addresses.front().ip + ip);
+  }
   for (Ip ip = 0; ip < kClientIps; ++ip) all.push_back(Cluster::kFirstClientIp + ip);
   const uint64_t ways = may_be_one_way ? random_.between(1, 3) : 3;
   std::vector<std::pair<Ip, Ip>> links;

@@ -17,6 +17,8 @@ class Faults {
   // With this chance, strikes the step's sender, its receiver or the catalogue while the step is on
   // its way or just taken. It marks which step, which role and which fault.
   void aim_at(const moves::Step& step, GroupId from, GroupId to, double chance);
+  // None strikes that group.
+  void spare(GroupId group) { spared_ = group; }
   // Ends all, and no more strike.
   void heal();
 
@@ -30,6 +32,7 @@ class Faults {
   Cluster& cluster_;
   Random& random_;
   bool healed_ = false;
+  std::optional<GroupId> spared_;
 };
 
 }  // namespace tessera::sim

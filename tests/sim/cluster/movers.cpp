@@ -15,7 +15,11 @@ class Movers::Host final : private moves::MoverPorts {
         caller_(cluster_, node.ip() + Cluster::kMoverOffset, KeyKind::kOperator, listed_,
                 [this] { return died() ? kNever : mover_.poll(cluster_.now()); }),
         mover_(group, cluster_.random().next() | 1, leads_ ? Role::kLeads : Role::kAssists,
-               owner.limits_, *this) {}
+               owner.limits_, *this) {
+    if (owner.news_delay_ > 0us)
+      caller_.set_news_delay(cluster_.random().between(0us, owner.news_delay_),
+                             cluster_.group(group).founded);
+  }
 
   // Returns whether it goes on.
   bool tend() {

@@ -21,6 +21,8 @@ class Movers {
   void set_lateness(double chance) { lateness_ = chance; }
   // A leader that has been deposed keeps its mover for up to this long.
   void set_linger(Duration linger) { linger_ = linger; }
+  // Later movers hear of a recovery up to this long after it.
+  void set_news_delay(Duration most) { news_delay_ = most; }
   // The steps that it picks are lost. Their senders know at their timeout, or `after` if sooner.
   void hold_back(std::function<bool(const moves::Step&)> picks, Duration after = Duration::max()) {
     held_back_ = std::move(picks);
@@ -43,6 +45,7 @@ class Movers {
   balance::Policy policy_;
   double lateness_ = 0;
   Duration linger_{};
+  Duration news_delay_{};
   Watcher watcher_;
   std::function<bool(const moves::Step&)> held_back_;
   Duration loss_known_after_{};

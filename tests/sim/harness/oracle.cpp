@@ -15,6 +15,14 @@ constexpr Duration kLeastStall = 4s;
 Index index_of(Position position) { return Index{position >> 16}; }
 }  // namespace
 
+void Oracle::begin_after(const Oracle& earlier, Index last) {
+  slots_.insert(earlier.slots_.begin(), earlier.slots_.upper_bound(last));
+  slots_[last].state.reset();
+  applied_ = last;
+  for (ReplicaId id = 0; id < 2 * quorum_ - 1; ++id)
+    checkpoints_[{id, Incarnation::kFounder}].emplace(last, scheduler_.now());
+}
+
 Oracle::Receipt Oracle::logged(Life life, RecordKind kind, Index index, ByteView record) {
   if (kind == RecordKind::kRestart && !record.empty()) skipped(life, decode_meta(record).value());
   if (kind == RecordKind::kVote) solid_[life] = index;

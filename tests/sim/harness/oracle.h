@@ -36,6 +36,9 @@ class Oracle {
   Oracle(Scheduler& scheduler, size_t replicas)
       : scheduler_(scheduler), quorum_(replicas / 2 + 1) {}
 
+  // For a group that is founded on the checkpoint at `last` of the history that `earlier` saw.
+  void begin_after(const Oracle& earlier, Index last);
+
   // A record that a replica appends, or finds on its disk at start.
   Receipt logged(Life life, RecordKind kind, Index index, ByteView record);
   void synced(Life life, const Receipt& receipt);

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "sim/cluster/loss_seed.h"
 #include "sim/cluster/move_seed.h"
 #include "sim/harness/hooks.h"
 
@@ -33,6 +34,7 @@ struct Options {
   bool spills = false;
   bool recordings = false;
   bool moves = false;
+  bool losses = false;
   Plot plot = Plot::kBustle;
   bool marks = false;
   std::string bug;
@@ -75,8 +77,9 @@ void work(const Options& options, Totals& totals) {
     last_words = fmt::format("seed {}: crashed\n", seed);
     reached_marks().clear();
     const Outcome outcome =
-        options.moves ? run_move_seed(seed, options.verbosity, options.plot, options.from_format)
-                      : run_seed(seed, options.verbosity, hardship);
+        options.losses  ? run_loss_seed(seed, options.verbosity)
+        : options.moves ? run_move_seed(seed, options.verbosity, options.plot, options.from_format)
+                        : run_seed(seed, options.verbosity, hardship);
 
     const std::lock_guard lock(totals.mutex);
     ++totals.seeds;
@@ -133,6 +136,7 @@ int main(int argc, char** argv) {
   app.add_flag("--recordings", options.recordings, "Recorded datagrams come again after restarts");
   app.add_flag("--clocks", options.clocks, "All clocks step, and whole groups are out for seconds");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
+  app.add_flag("--losses", options.losses, "Groups lose the ends of their logs, and settle");
   using tessera::sim::Plot;
   const auto add_plot = [&](const char* flag, Plot plot, const char* help) {
     app.add_flag_callback(

@@ -8,6 +8,7 @@
 
 #include "tessera/base/bytes.h"
 #include "tessera/tickets/api/series.h"
+#include "tessera/tickets/api/settlement.h"
 #include "tessera/tickets/api/standstill.h"
 
 namespace tessera::api {
@@ -89,6 +90,7 @@ struct ReadGroup {
   static constexpr size_t kFirstFields = 1;
   std::optional<uint64_t> arrivals_after;     // Absent: list nothing.
   std::optional<uint64_t> standstills_after;  // Absent: list none. They are kept from format 4 on.
+  bool with_settlement = false;
 };
 
 // Takes kOpen, kDraining or kRetiring. Gives Status::kOk.
@@ -173,6 +175,8 @@ struct MoveStep {
   std::vector<GroupNames> groups;  // The sender's, for the receiver to pass on to callers.
   // Of the source, for the steps that copy an event's stored values. It is 0 before format 4.
   uint8_t format = 0;
+  // Those that the sender knew of when it made the step. An earlier generation's step is not taken.
+  std::vector<Loss> losses;
 };
 
 // ---- Results ----
@@ -247,13 +251,16 @@ struct GroupInfo {
   std::vector<Arrival> page;            // Oldest first.
   Roster roster;                        // Only group 0's is whole.
   std::vector<Standstill> standstills;  // Oldest first.
+  Settlement settlement;
   bool operator==(const GroupInfo&) const = default;
 };
 
 struct StepTaken {
+  static constexpr size_t kFirstFields = 2;
   bool arrived = false;  // The target has started the event.
   // From a target, it never will under this attempt. From a source, the step did not apply.
   MoveProblem problem = MoveProblem::kNone;
+  Bytes answer;  // To a settler's question.
   bool operator==(const StepTaken&) const = default;
 };
 

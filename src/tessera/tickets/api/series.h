@@ -37,6 +37,10 @@ constexpr uint64_t series_number_of(EventId event) {
 constexpr EventId date_id(EventId member, DateNumber date) {
   return tenant_of(member) + event_id(date, 0);
 }
+// The IDs of a tenant's events lie between its own and this.
+constexpr EventId last_id_of_tenant(EventId member) {
+  return in_series(member) ? date_id(member, UINT16_MAX) : member;
+}
 
 // Whether a restored cluster gave the ID out: no catalogue holds so many events, and no restore
 // leaps over fewer.

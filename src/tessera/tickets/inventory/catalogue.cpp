@@ -42,6 +42,7 @@ Catalogue::Entry& Catalogue::add(Entry entry) {
   count(entry, 1);
   by_name_[entry.name].push_back(entry.event);
   for (const std::string& name : entry.former_names) by_name_[name].push_back(entry.event);
+  if (entry.was_relisted()) relisted_[entry.digest.words].push_back(entry.event);
   const auto place = std::ranges::lower_bound(entries_, entry.event, {}, &Entry::event);
   return *entries_.insert(place, std::move(entry));
 }
@@ -58,8 +59,12 @@ api::EventId Catalogue::newest() const {
 }
 
 uint64_t Catalogue::highest_serial() const {
-  if (entries_.empty()) return 0;
-  return api::serial_of(std::max(newest(), entries_.back().event & ~api::kSeriesBit));
+  return std::max(api::serial_of(newest()), highest_series_serial());
+}
+
+uint64_t Catalogue::highest_series_serial() const {
+  if (entries_.empty() || !api::in_series(entries_.back().event)) return 0;
+  return api::serial_of(entries_.back().event & ~api::kSeriesBit);
 }
 
 std::span<Catalogue::Entry> Catalogue::with_dates(api::EventId event) {
@@ -179,14 +184,28 @@ void Catalogue::note_count(GroupId count) {
   save_groups();
 }
 
-std::vector<Catalogue::Listing> Catalogue::listings() const {
+std::vector<Catalogue::Listing> Catalogue::listings(api::EventId after, size_t most) const {
   std::vector<Listing> listings;
-  for (const Entry& entry : entries_) {
+  const auto first = std::ranges::upper_bound(entries_, after, {}, &Entry::event);
+  for (const Entry& entry : std::span(first, entries_.end())) {
+    if (listings.size() >= most && !api::is_date(entry.event)) break;
     listings.push_back(
         {entry.event, entry.group(), entry.epoch, entry.retired, entry.former_names});
     listings.back().names.push_back(entry.name);
   }
   return listings;
+}
+
+void Catalogue::relist(api::EventId event, const Digest& digest) {
+  if (find(event) == nullptr)
+    enter({.event = event, .name = api::unnamed(event), .digest = digest}, {});
+}
+
+bool Catalogue::has_unnamed(const Digest& digest) {
+  const auto found = relisted_.find(digest.words);
+  return found != relisted_.end() && std::ranges::any_of(found->second, [&](api::EventId event) {
+           return !find(event)->retired && find(event)->name == api::unnamed(event);
+         });
 }
 
 void Catalogue::set_retired(api::EventId event, bool retired) {
@@ -240,10 +259,12 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
     const Entry& entry = *known;
     // Where either has no digest, CreateEvent still compares the manifests' own.
     const bool have_digests = entry.digest != Digest{} && command.digest != Digest{};
-    const bool is_repeat = have_digests && entry.digest != command.digest
-                               ? api::are_of_one_file({entry.digest, origin_of(entry)},
-                                                      {command.digest, command.origin})
-                               : entry.manifest == command.manifest;
+    const bool is_repeat =
+        have_digests && entry.digest != command.digest
+            ? api::are_of_one_file({entry.digest, origin_of(entry)},
+                                   {command.digest, command.origin})
+            : entry.manifest == command.manifest ||
+                  (have_digests && entry.was_relisted() && format >= api::kSettlementFormat);
     const bool same_kind =
         api::is_series(entry.event) == command.is_series &&
         (api::is_date(entry.event) ? api::tenant_of(entry.event) : 0) == command.series;
@@ -255,6 +276,8 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
     if (!as_asked && !quirk::kAnyPlacingMatches.in(format)) return Status::kPlacedOtherwise;
     return entry.shown();
   }
+  if (format >= api::kSettlementFormat && has_unnamed(command.digest))
+    return Status::kPlacedOtherwise;
   Entry entry{.name = command.name,
               .manifest = command.manifest,
               .expected_demand = command.expected_demand,

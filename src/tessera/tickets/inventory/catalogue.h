@@ -78,8 +78,12 @@ class Catalogue {
     return std::ranges::count(groups_.begun, group) > 0;
   }
 
-  // For a backup, in which the catalogue is of a later moment than the other groups.
-  [[nodiscard]] std::vector<Listing> listings() const;
+  // For a backup or after a loss, when the catalogue is of another moment than the other groups.
+  // It lists more than `most` only to end with all of a series' dates.
+  [[nodiscard]] std::vector<Listing> listings(api::EventId after = 0, size_t most = SIZE_MAX) const;
+  // Enters an event that it has lost, under api::unnamed. Until that is renamed or archived, no
+  // event with its manifest can be reserved, since that may be a retry of its creation.
+  void relist(api::EventId event, const Digest& digest);
   void set_retired(api::EventId event, bool retired);
   void reopen(GroupId group);
 
@@ -88,6 +92,8 @@ class Catalogue {
   [[nodiscard]] api::EventId newest() const;
   // The highest that an event or a series has taken up.
   [[nodiscard]] uint64_t highest_serial() const;
+  // The same for series alone.
+  [[nodiscard]] uint64_t highest_series_serial() const;
 
  private:
   // As it is stored. Format 1 ends after `retired`.
@@ -102,6 +108,8 @@ class Catalogue {
     std::optional<GroupId> moved_to;
     uint64_t epoch = 0;  // Of that move.
 
+    // Of its manifest it then has only the digest.
+    [[nodiscard]] bool was_relisted() const { return manifest == Checksum{} && digest != Digest{}; }
     [[nodiscard]] GroupId group() const { return moved_to.value_or(api::group_of(event)); }
 
     [[nodiscard]] api::EventEntry shown() const {
@@ -138,6 +146,7 @@ class Catalogue {
   void save_groups();
   // The event that is not retired, or else the newest. Null if none has had the name.
   [[nodiscard]] const Entry* bearer_of(const std::string& name) const;
+  [[nodiscard]] bool has_unnamed(const Digest& digest);
   Entry* find(api::EventId event);
   // Its entry, and a series' dates' after it. Empty if there is none.
   std::span<Entry> with_dates(api::EventId event);
@@ -152,6 +161,8 @@ class Catalogue {
   // Of those that stated one. Each is stored behind its entry.
   absl::flat_hash_map<api::EventId, api::Origin> origins_;
   absl::flat_hash_map<std::string, std::vector<api::EventId>> by_name_;  // All that have had it.
+  // By their digests, those that `relist` has entered. Some may have got a name since.
+  absl::flat_hash_map<std::array<uint64_t, 3>, std::vector<api::EventId>> relisted_;
   std::vector<Load> loads_;  // By group. Those past the end have none.
   Groups groups_;
 };

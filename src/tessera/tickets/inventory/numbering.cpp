@@ -20,6 +20,15 @@ uint64_t leap_from(uint64_t highest, UnixMs now, uint64_t per_ms) {
   return by_clock > highest ? by_clock : highest + (kDayMs + now % kDayMs) * per_ms;
 }
 
+// A restored group's positions follow its replicas' clocks, and so pass those that were lost. That
+// fails if wrong clocks once took them far ahead. Then the time of day sets restores apart.
+uint64_t index_after(uint64_t highest, UnixMs saved_at, UnixMs clock) {
+  // An event brings its positions from another group, whose clocks may be this far ahead.
+  constexpr UnixMs kMostSkewMs = 5'000;
+  if (highest < count_by_clock(saved_at + kMostSkewMs, kSlowLeapPerMs)) return highest + 1;
+  return leap_from(highest, clock % kDayMs, kSlowLeapPerMs);
+}
+
 void Numbering::leap(const Counts& counts, UnixMs now, uint64_t offset) {
   uint64_t highest = leaps_.empty() ? 0 : leaps_.back().base;
   for (const Series series : {kHolds, kOrders, kChanges}) {

@@ -21,6 +21,10 @@ constexpr uint64_t kSlowLeapPerMs = 64;
 // Four million a second is more than a group can apply, and stays below 2^53 until the year 2089.
 constexpr uint64_t kEventLeapPerMs = 4096;
 
+// The index from which a group's positions go on after a restore or a loss. `highest` is the last
+// that its state, of the time `saved_at`, has given out. `clock` may be off by any amount.
+uint64_t index_after(uint64_t highest, UnixMs saved_at, UnixMs clock);
+
 // Inside, an event counts its holds, orders and changes from 1. This turns counts into numbers and
 // back. They are the same until a restore.
 class Numbering {

@@ -2,6 +2,7 @@
 
 #include "tessera/compat/moves/unheard.h"
 #include "tessera/tickets/inventory/catalogue.h"
+#include "tessera/tickets/inventory/numbering.h"
 #include "tessera/tickets/moves/seal.h"
 
 namespace tessera::moves {
@@ -89,6 +90,16 @@ bool Custody::sale_is_in_doubt(api::EventId id, UnixMs time) const {
                             : in_doubt(event);
 }
 
+bool Custody::is_needed_to_settle(const Request& request) {
+  return is_one_of<api::MoveStep, api::Locate, api::ReadGroup>(request.command);
+}
+
+bool Custody::creates_a_lost_id(const Request& request) const {
+  return is_one_of<api::CreateEvent>(request.command) &&
+         holdings_.losses.skipped()->contains(request.scope) &&
+         !holdings_.tenants.is_live(request.scope);
+}
+
 void Custody::rewind(uint64_t ms, UnixMs now) {
   for (const auto& [event, known] : holdings_.tenants.records()) {
     if (known.floor <= now) continue;
@@ -100,7 +111,8 @@ void Custody::rewind(uint64_t ms, UnixMs now) {
 }
 
 bool Custody::serves_stranger(api::EventId scope) const {
-  return api::is_group_scope(scope) || holdings_.catalogue.is_closed(api::group_of(scope));
+  return api::is_group_scope(scope) ||
+         (holdings_.catalogue.is_closed(api::group_of(scope)) && !holdings_.group.is_unsettled());
 }
 
 api::Elsewhere Custody::whereabouts(api::EventId event) const {
@@ -108,9 +120,10 @@ api::Elsewhere Custody::whereabouts(api::EventId event) const {
   if (known.stay == Stay::kFrozen) return {known.peer, known.epoch + 1, true};
   if (known.stay == Stay::kHere) {
     // Callers wait with the group. A refusal could prove false, if the heir gets the event.
-    return holdings_.standing.closed()
-               ? api::Elsewhere{api::kHeir, known.epoch + 1}
-               : api::Elsewhere{group_, known.epoch, waits() || is_unheard()};
+    const bool in_doubt =
+        waits() || is_unheard() || (holdings_.group.is_unsettled() && !api::is_group_scope(event));
+    return holdings_.standing.closed() ? api::Elsewhere{api::kHeir, known.epoch + 1}
+                                       : api::Elsewhere{group_, known.epoch, in_doubt};
   }
   if (holdings_.tenants.record_of(event) == nullptr && serves_stranger(event)) return {group_, 1};
   return {known.peer, known.epoch};
@@ -238,8 +251,11 @@ Result Custody::run(const api::MoveStep& command, Stamp stamp) {
     return Status::kInvalid;
   if (holdings_.has(quirk::kRefusalsStayBehind) && std::holds_alternative<Refusals>(*step))
     return Status::kInvalid;
+  if (holdings_.format() < api::kSettlementFormat && is_of_settlement(*step))
+    return Status::kInvalid;
+  // These two refusals are no verdict, so the sender asks again.
+  if (!settling_.admits(command, *step)) return Status::kGroupClosed;
   for (const api::GroupNames& names : command.groups) holdings_.standing.learn(names);
-  // That is no verdict, so the source asks again.
   if (waits() && std::holds_alternative<Open>(*step)) return Status::kGroupClosed;
   return std::visit(
       [&]<class T>(const T& typed) -> api::StepTaken {
@@ -256,6 +272,10 @@ Result Custody::run(const api::MoveStep& command, Stamp stamp) {
             holdings_.catalogue.note_home(event, typed.group, epoch);
           }
           return {};
+        } else if constexpr (std::same_as<T, Bar>) {
+          return settling_.bar(command.losses, roster());
+        } else if constexpr (api::OneOf<T, ReadStakes, Report, Revive, Redirect, Relist, Reopen>) {
+          return settling_.take(typed, stamp);
         } else {
           return estate_.take(typed, stamp);
         }
@@ -278,9 +298,14 @@ void Custody::read_placement(const Request& request, Stamp stamp, AnswerSink& si
   }
   const auto* group = std::get_if<api::ReadGroup>(&*command);
   if (group == nullptr) return answer(placement(request.scope));
-  if (!group->arrivals_after) return answer(info());
-  sink.defer([stamp, bare = info(), after = *group->arrivals_after, also = group->standstills_after,
-              view = holdings_.store.view()] {
+  api::GroupInfo bare = info();
+  if (group->with_settlement) {
+    bare.settlement = {holdings_.losses.generation_of(group_), !holdings_.group.is_unsettled(),
+                       holdings_.losses.findings()};
+  }
+  if (!group->arrivals_after) return answer(bare);
+  sink.defer([stamp, bare = std::move(bare), after = *group->arrivals_after,
+              also = group->standstills_after, view = holdings_.store.view()] {
     api::GroupInfo whole = bare;
     whole.page = Standing::read_arrivals(*view, after);
     if (also) whole.standstills = Standstills::read(*view, *also);
@@ -310,7 +335,7 @@ Result Custody::locate(const api::Locate& command) const {
     if (others.erase(names.group) > 0 && !names.replicas.empty()) located.groups.push_back(names);
   }
   others.erase(group_);
-  if (group_ == api::kHeir && !others.empty()) {
+  if (group_ == api::kHeir && !others.empty() && !holdings_.group.is_unsettled()) {
     const auto never_had = others.lower_bound(roster().count);
     std::for_each(never_had, others.end(),
                   [&](GroupId group) { located.groups.push_back({group}); });
@@ -346,10 +371,28 @@ api::Roster Custody::roster() const {
 
 uint64_t Custody::note_restore() {
   Standing& standing = holdings_.standing;
-  standing.change_own([](Standing::Own& own) { own.leases.clear(); });
   // A restore has group 0 record every group.
   standing.set_waiting(false);
   if (format_3::is_unheard(holdings_)) standing.learn(format_3::receipt_of(group_));
+  holdings_.losses.forget_all();
+  return break_with_the_past();
+}
+
+void Custody::note_loss(Generation generation, Index last, UnixMs clock) {
+  tenants::Group& group = holdings_.group;
+  const inventory::Catalogue& catalogue = holdings_.catalogue;
+  const uint64_t lead = group.position_lead() / position_of(Index{1}, 0) + break_with_the_past();
+  // Those of a settlement that this loss has cut short still hold.
+  if (!group.is_unsettled()) holdings_.losses.forget_findings();
+  holdings_.losses.add({group_,
+                        generation,
+                        {api::serial_of(catalogue.newest()), catalogue.highest_series_serial()}});
+  group.note_loss(clock,
+                  inventory::index_after(number(last) + lead, group.time(), clock) - number(last));
+}
+
+uint64_t Custody::break_with_the_past() {
+  holdings_.standing.change_own([](Standing::Own& own) { own.leases.clear(); });
   Position most = 0;
   for (const auto& [event, known] : holdings_.tenants.records()) {
     Residence level = known;
@@ -372,6 +415,9 @@ Agenda Custody::agenda() const {
   agenda.unheard = is_unheard();
   agenda.has_taken_over = holdings_.group.has_taken_over();
   agenda.format = api::format_as_named(holdings_.group.format());
+  agenda.unsettled = holdings_.group.is_unsettled();
+  agenda.losses = holdings_.losses.all();
+  if (agenda.unsettled) return agenda;
   for (const api::EventId event : holdings_.tenants.in_transit()) {
     const Residence known = holdings_.tenants.residence_of(event);
     const GroupId source = known.stay == Stay::kArriving ? known.peer : group_;
@@ -412,12 +458,17 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
                       .events = holdings_.tenants.event_count(),
                       .arrivals = standing.own().arrivals,
                       .shed_per_s = holdings_.meter.shed_per_s(),
-                      .spare = holdings_.group.is_spare(),
+                      .spare = holdings_.group.is_spare() && !holdings_.group.is_unsettled(),
                       .groups = holdings_.catalogue.noted_groups(),
                       .stalls = stalls_};
   if (is_unheard()) load.stalls.emplace_back(format_3::kWhyUnheard);
   // Until its first entry, it does not know yet that it is new.
   if (holdings_.group.time() == 0 && group_ != api::kHeir) load.state = GroupState::kWaiting;
+  if (holdings_.group.is_unsettled()) {
+    // To the balancer and to operators it is like a new group, with nothing to take or give yet.
+    load.state = GroupState::kWaiting;
+    return load;
+  }
   for (const Meter::Reading& reading : readings) {
     load.rate.requests_per_s += reading.rate.requests_per_s;
     load.rate.bytes_per_s += reading.rate.bytes_per_s;

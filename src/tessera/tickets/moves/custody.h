@@ -7,7 +7,7 @@
 #include "tessera/tickets/api/result.h"
 #include "tessera/tickets/moves/arrivals.h"
 #include "tessera/tickets/moves/departures.h"
-#include "tessera/tickets/moves/estate.h"
+#include "tessera/tickets/moves/settling.h"
 
 namespace tessera::moves {
 
@@ -30,6 +30,8 @@ struct Agenda {
   uint8_t format = 0;                   // As in api::MoveStep.
   bool unheard = false;                 // As in compat/moves/unheard.h.
   bool has_taken_over = false;          // It was restored, and has had a write since.
+  bool unsettled = false;               // It then has nothing to do but to settle.
+  std::vector<api::Loss> losses;
 };
 
 // The part of a group's replicated state that knows which events it has. docs/moves.md has the
@@ -57,6 +59,8 @@ class Custody {
       if (TESSERA_PLANTED("elsewhere_stored")) return std::nullopt;
       return encode(api::Result{whereabouts(request.scope)});
     }
+    if (waits_for_settlement(request)) [[unlikely]]
+      return encode(api::Result{api::Elsewhere{group_}});
     // Its tenant has one answer for everything.
     if (tenant.show(request.scope).archived()) return std::nullopt;
     // Whatever its ID has, so that it neither takes an operator's key nor reads that one's result.
@@ -77,6 +81,8 @@ class Custody {
     if (holdings_.standing.own().write_offs.own && format_3::is_forfeit(holdings_, request))
         [[unlikely]]
       return api::Status::kGroupClosed;
+    if (holdings_.losses.skipped() != nullptr && creates_a_lost_id(request)) [[unlikely]]
+      return api::Status::kUnknownEvent;
     if (claims(request)) [[unlikely]]
       return write(request, stamp);
     return holdings_.group.decide(turn, request, stamp.time);
@@ -89,6 +95,8 @@ class Custody {
       return sink.answer(stamp, encode(api::Result{whereabouts(request.scope)}));
     if (doubt_ms_ > 0 && turns_on_the_time(request, stamp.time)) [[unlikely]]
       return sink.answer(stamp, encode(api::Result{whereabouts(request.scope)}));
+    if (waits_for_settlement(request)) [[unlikely]]
+      return sink.answer(stamp, encode(api::Result{api::Elsewhere{group_}}));
     if (claims(request)) return read_placement(request, stamp, sink);
     holdings_.group.read(tenant != nullptr ? &tenant->show(request.scope) : nullptr, request, stamp,
                          sink);
@@ -117,6 +125,9 @@ class Custody {
   // The state is a backup's. Returns by how many entries any event's positions were ahead of the
   // log's. From now on none are.
   uint64_t note_restore();
+  // The state, as of the entry `last`, is what is left of a group whose later entries may be lost.
+  // The group is unsettled, and goes on as `generation`. `clock` is as in Group::note_restore.
+  void note_loss(Generation generation, Index last, UnixMs clock);
   // Whether a backup that needs this group is under way.
   [[nodiscard]] bool has_backup() const {
     return holdings_.standing.keeps_departed(holdings_.group.time());
@@ -163,6 +174,8 @@ class Custody {
   // `known` is the scope's record, or null.
   [[nodiscard]] bool serves(api::EventId scope, const Residence* known, Stamp& stamp,
                             uint8_t format) const {
+    if (holdings_.group.is_unsettled()) [[unlikely]]
+      return api::is_group_scope(scope);
     if (known == nullptr) {
       return (api::group_of(scope) == group_ && !holdings_.standing.closed() && !waits()) ||
              serves_stranger(scope);
@@ -175,6 +188,17 @@ class Custody {
   // Its client is then told that the event is here, and so asks again.
   [[nodiscard]] bool turns_on_the_time(const Request& request, UnixMs time) const;
   [[nodiscard]] bool sale_is_in_doubt(api::EventId id, UnixMs time) const;
+  // For a request to the group's own scope. Its client is told that this is the right group, and so
+  // asks again.
+  [[nodiscard]] bool waits_for_settlement(const Request& request) const {
+    return holdings_.group.is_unsettled() && !is_needed_to_settle(request);
+  }
+  static bool is_needed_to_settle(const Request& request);
+  // Whether it would create an event that the catalogue has lost the reservation of. A retry would
+  // then create it once more, under another ID.
+  [[nodiscard]] bool creates_a_lost_id(const Request& request) const;
+  // Ends the leases of backups, and returns what note_restore does.
+  uint64_t break_with_the_past();
   // Log time has stepped back.
   void rewind(uint64_t ms, UnixMs now);
   [[nodiscard]] bool sells(const Residence& known) const {
@@ -212,6 +236,7 @@ class Custody {
   Departures departures_{holdings_};
   Arrivals arrivals_{holdings_};
   Estate estate_{holdings_};
+  Settling settling_{holdings_, estate_};
   std::vector<std::string> stalls_;
   bool awaits_receipt_ = false;
   uint32_t doubt_ms_ = 0;  // This entry's.

@@ -24,14 +24,14 @@ class Estate {
   api::StepTaken take(const Refusals& step, Stamp stamp);
   // In place of the bequest of a group that is not there to make one.
   api::Status write_off(const api::WriteOffGroup& command, Stamp stamp);
+  // From now on this group answers for that one.
+  void succeed(GroupId group, inventory::Catalogue::Closure why, Stamp stamp);
 
  private:
   // Of a group that counts as begun.
   [[nodiscard]] bool never_sells(const api::WriteOffGroup& command) const;
   // The event is to be created here.
   void await(api::EventId event, uint64_t epoch, GroupId from);
-  // From now on this group answers for that one.
-  void succeed(GroupId group, inventory::Catalogue::Closure why, Stamp stamp);
   void inherit(GroupId from, const Legacy& legacy, Stamp stamp);
   // In compat/moves/write_offs.cpp.
   api::Status write_off_older(const api::WriteOffGroup& command, Stamp stamp);

@@ -2,6 +2,7 @@
 
 #include "tessera/base/hooks.h"
 #include "tessera/compat/moves/quirks.h"
+#include "tessera/tickets/moves/losses.h"
 #include "tessera/tickets/moves/meter.h"
 #include "tessera/tickets/moves/standing.h"
 #include "tessera/tickets/moves/standstills.h"
@@ -20,6 +21,7 @@ struct Holdings {
   Standing standing{store, group.id()};
   Meter meter;
   Standstills standstills{store};
+  Losses losses{store};
 
   [[nodiscard]] uint8_t format() const { return tenants.format(); }
   [[nodiscard]] bool has(quirk::Quirk old) const {

@@ -41,6 +41,7 @@ struct Mover::Visit {
     for (Wanted& wanted : rounds) wanted.round = custody.next_round(wanted.attempt, wanted.stage);
     custody.note_stalls(std::move(stalls));
     agenda = custody.agenda();
+    if (agenda.unsettled) return;
     if (noted_arrivals && *noted_arrivals < agenda.arrivals) homes = custody.homes(*noted_arrivals);
     if (!bequeathed || agenda.state != api::GroupState::kClosed) return;
     bequest = custody.bequest(*bequeathed);
@@ -73,9 +74,9 @@ std::vector<GroupId> Mover::known_groups() const {
 }
 
 void Mover::run(const std::shared_ptr<Errand>& errand, GroupId to, const Step& step,
-                std::function<void(api::StepTaken)> then) {
+                std::function<void(const api::StepTaken&)> then) {
   errand->busy = true;
-  api::MoveStep letter{agenda_.pass, encode(step)};
+  api::MoveStep letter{.pass = agenda_.pass, .step = encode(step), .losses = agenda_.losses};
   if (api::GroupNames own = names_of(group_); to != group_ && !own.replicas.empty())
     letter.groups = {std::move(own)};
   const auto stored = std::ranges::find(agenda_.groups, to, &api::GroupNames::group);
@@ -152,7 +153,14 @@ void Mover::follow(Visit& visit) {
     job->transit = std::move(transit);
   }
   for (const auto& [event, job] : before) end_job(*job);
+  // Group 0 may have lost its answer.
+  if (visit.agenda.losses != agenda_.losses) enrolment_.reset();
   agenda_ = std::move(visit.agenda);
+  if (agenda_.unsettled) {
+    if (role_ == Role::kLeads && !settler_) settler_.emplace(group_, ports_);
+    return;
+  }
+  settler_.reset();
   const bool needs_heir =
       agenda_.waits || agenda_.unheard || agenda_.state == api::GroupState::kClosed;
   needs_heir_ = needs_heir ? std::min(needs_heir_, now_) : kNever;
@@ -164,12 +172,12 @@ void Mover::follow(Visit& visit) {
     const std::optional<api::EventId> through =
         visit.bequest->last ? std::nullopt : std::optional(visit.bequest->events.back().event);
     run(errand_, api::kHeir, *visit.bequest,
-        [this, through](api::StepTaken) { bequeathed_ = through; });
+        [this, through](const api::StepTaken&) { bequeathed_ = through; });
   } else if (visit.homes && visit.homes->homes.empty()) {
     noted_arrivals_ = visit.noted_arrivals.value_or(0);
   } else if (visit.homes) {
     run(errand_, api::kHeir, *visit.homes,
-        [this, through = visit.noted_arrivals.value_or(0)](api::StepTaken) {
+        [this, through = visit.noted_arrivals.value_or(0)](const api::StepTaken&) {
           noted_arrivals_ = through;
         });
   } else if (visit.noted_arrivals) {
@@ -188,7 +196,7 @@ bool Mover::send_refusals() {
   if (!refusals_) refusals_ = {group_, remains_->take(limits_.piece_bytes)};
   if (refusals_->streaks.empty()) return false;
   TESSERA_MARK("refusals bequeathed");
-  run(errand_, api::kHeir, *refusals_, [this](api::StepTaken) {
+  run(errand_, api::kHeir, *refusals_, [this](const api::StepTaken&) {
     refusals_.reset();
     send_refusals();
   });
@@ -199,10 +207,12 @@ void Mover::tend_group() {
   if (agenda_.may_close) return run(errand_, group_, Close{});
   if (agenda_.waits && enrolment_) return run(errand_, group_, *enrolment_);
   if (agenda_.waits) {
-    return run(errand_, api::kHeir, Enlist{group_}, [this](api::StepTaken answer) {
-      enrolment_ = {.accepted = answer.problem == MoveProblem::kNone};
-      eager_until_ = now_ + kEagerFor;
-    });
+    return run(errand_, api::kHeir, Enlist{group_},
+               [this, losses = agenda_.losses](const api::StepTaken& answer) {
+                 if (losses != agenda_.losses) return;
+                 enrolment_ = {.accepted = answer.problem == MoveProblem::kNone};
+                 eager_until_ = now_ + kEagerFor;
+               });
   }
   if (agenda_.state == api::GroupState::kClosed && !bequeathed_) run(errand_, group_, Retire{});
 }
@@ -220,11 +230,19 @@ void Mover::tell_partners() {
     if (!partner) partner = std::make_shared<Partner>();
     if (partner->told == names || partner->errand.busy || now_ < partner->errand.due) continue;
     run({partner, &partner->errand}, group, NoteHomes{group_},
-        [partner, names](api::StepTaken) { partner->told = names; });
+        [partner, names](const api::StepTaken&) { partner->told = names; });
   }
 }
 
 std::vector<std::string> Mover::stalls() const {
+  if (agenda_.unsettled) {
+    const std::optional<GroupId> silent = settler_ ? settler_->silent() : std::nullopt;
+    if (!silent) return {"its group was recovered with a loss, and sells once it has settled"};
+    return {fmt::format(
+        "its group was recovered with a loss, and sells nothing until group {} answers, in format "
+        "{}. If that group has retired or never started, mark it as retired in this cluster file",
+        *silent, api::kSettlementFormat)};
+  }
   // One sentence for each target, since a status must fit its datagram.
   std::map<GroupId, std::pair<api::EventId, size_t>> first_and_count;
   for (const auto& [event, job] : jobs_) {
@@ -264,7 +282,8 @@ void Mover::settle(const std::shared_ptr<Job>& job) {
     const std::shared_ptr<Errand> question(job, &job->questions[group]);
     if ((group != target && !asks_all) || question->busy || now_ < question->due) continue;
     run(question, group, group == target ? cancel : Inquire{attempt, target, is_retired(target)},
-        [this, job, question, gap = group == target ? kErrandGap : kInquiryGap](auto answer) {
+        [this, job, question,
+         gap = group == target ? kErrandGap : kInquiryGap](const auto& answer) {
           question->due = now_ + gap;
           if (!job->verdict && answer != api::StepTaken{}) job->verdict = answer;
         });
@@ -310,7 +329,8 @@ void Mover::send_off(const std::shared_ptr<Job>& job, size_t& under_way) {
   if (job->failure != MoveProblem::kNone) return run(errand, group_, Undo{attempt, job->failure});
   if (residence.mover == name_) {
     job->shipped = true;
-    job->shipment = std::make_shared<Shipment>(ports_, limits_, agenda_.pass, agenda_.format,
+    api::MoveStep blank{.pass = agenda_.pass, .format = agenda_.format, .losses = agenda_.losses};
+    job->shipment = std::make_shared<Shipment>(ports_, limits_, std::move(blank),
                                                Open{attempt, names_of(group_), agenda_.time},
                                                target, job->claimed, now_);
   } else if (api::GroupNames names = names_of(target); names.replicas.empty()) {
@@ -374,7 +394,7 @@ Instant Mover::poll(Instant now) {
                             (residence.mover == name_ || job.errand.busy || now < job.errand.due));
   });
   for (const auto& [event, job] : jobs_) send_off(job, under_way);
-  Instant next = send_pieces();
+  Instant next = settler_ ? settler_->poll(agenda_, now) : send_pieces();
   Instant visit_due = visited_ + (now < eager_until_ ? kEagerVisitGap : kIdleVisitGap);
   for (const auto& [event, job] : jobs_) {
     if (!job->shipment) continue;

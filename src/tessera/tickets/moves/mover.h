@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/tickets/moves/settler.h"
 #include "tessera/tickets/moves/shipment.h"
 
 namespace tessera::moves {
@@ -58,7 +59,7 @@ class Mover {
   void follow(Visit& visit);
   void end_job(const Job& job);
   void run(const std::shared_ptr<Errand>& errand, GroupId to, const Step& step,
-           std::function<void(api::StepTaken)> then = {});
+           std::function<void(const api::StepTaken&)> then = {});
   void send_off(const std::shared_ptr<Job>& job, size_t& under_way);
   void settle(const std::shared_ptr<Job>& job);
   // Returns false once the heir has them all.
@@ -99,6 +100,7 @@ class Mover {
   Instant needs_heir_ = kNever;     // When this mover first saw that the group needs the heir.
   std::optional<Enrol> enrolment_;  // The heir's answer.
   std::map<GroupId, std::shared_ptr<Partner>> partners_;
+  std::optional<Settler> settler_;  // While it leads an unsettled group.
   std::vector<std::string> stalls_;
 };
 

@@ -6,13 +6,6 @@
 namespace tessera::moves {
 namespace {
 
-// All are of one event.
-const Stake& best_of(std::span<const Stake> stakes) {
-  // Each whole copy began as one with a lower epoch, so the highest has all that the others have.
-  return *std::ranges::max_element(
-      stakes, {}, [](const Stake& stake) { return std::pair(stake.kind, stake.epoch); });
-}
-
 bool is_retired(std::span<const Stake> stakes) {
   return std::ranges::any_of(stakes, &Stake::retired);
 }
@@ -74,32 +67,54 @@ void mark_superseded(const std::vector<Stake>& stakes, std::vector<Ruling>& ruli
 
 }  // namespace
 
-std::vector<Stake> stakes_of(const Holdings& holdings) {
+const Stake& best_of(std::span<const Stake> stakes) {
+  // Each whole copy began as one with a lower epoch, so the highest has all that the others have.
+  return *std::ranges::max_element(
+      stakes, {}, [](const Stake& stake) { return std::pair(stake.kind, stake.epoch); });
+}
+
+StakePage stakes_after(const Holdings& holdings, api::EventId after, size_t most) {
   const tenants::Tenants& tenants = holdings.tenants;
   const GroupId here = holdings.group.id();
-  std::vector<Stake> stakes;
-  const auto add = [&](api::EventId event) {
+  std::vector<api::EventId> events = tenants.events();
+  std::ranges::copy(tenants.archived_events(), std::back_inserter(events));
+  for (const auto& [event, residence] : tenants.records()) events.push_back(event);
+  std::erase_if(events, [&](api::EventId event) { return event <= after; });
+  std::vector<inventory::Catalogue::Listing> listings = holdings.catalogue.listings(after, most);
+
+  api::EventId through = UINT64_MAX;
+  if (listings.size() >= most) through = listings.back().event;
+  if (events.size() > most) {
+    std::ranges::nth_element(events, events.begin() + static_cast<ptrdiff_t>(most));
+    through = std::min(through, events[most]);
+  }
+  StakePage page;
+  if (through < UINT64_MAX) page.through = through = api::last_id_of_tenant(through);
+  std::erase_if(events, [&](api::EventId event) { return event > through; });
+  std::ranges::sort(events);
+  events.erase(std::unique(events.begin(), events.end()), events.end());
+  for (const api::EventId event : events) {
     const Residence known = tenants.residence_of(event);
     const bool whole = tenants.is_live(event) && known.stay != Stay::kArriving;
-    const bool awaited = known.stay == Stay::kHere && !whole && !tenants.is_archived(event);
-    const Stake::Kind live = whole ? Stake::kWhole : awaited ? Stake::kAwaited : Stake::kRecord;
-    // An earlier restore may have ruled on an event that has yet to be created here.
-    if (awaited && api::group_of(event) == here) return;
-    stakes.push_back({event, here, tenants.is_archived(event) ? Stake::kArchived : live,
-                      known.epoch, tenants.record_of(event) != nullptr,
-                      known.stay == Stay::kHere ? here : known.peer});
-  };
-  for (const auto& [event, residence] : tenants.records()) add(event);
-  for (const auto& events : {tenants.events(), tenants.archived_events()}) {
-    for (const api::EventId event : events) {
-      if (tenants.record_of(event) == nullptr) add(event);
-    }
+    const Stake::Kind live = whole                       ? Stake::kWhole
+                             : known.stay == Stay::kHere ? Stake::kAwaited
+                                                         : Stake::kRecord;
+    page.stakes.push_back({.event = event,
+                           .group = here,
+                           .kind = tenants.is_archived(event) ? Stake::kArchived : live,
+                           .epoch = known.epoch,
+                           .moved = tenants.record_of(event) != nullptr,
+                           .peer = known.stay == Stay::kHere ? here : known.peer,
+                           .stay = known.stay,
+                           .entered = known.entered});
   }
-  for (const inventory::Catalogue::Listing& listing : holdings.catalogue.listings()) {
-    stakes.push_back({listing.event, listing.group, Stake::kListed, listing.epoch,
-                      listing.epoch > 0, listing.group, listing.retired, listing.names});
+  for (inventory::Catalogue::Listing& listing : listings) {
+    if (listing.event > through) break;
+    page.stakes.push_back({listing.event, listing.group, Stake::kListed, listing.epoch,
+                           listing.epoch > 0, listing.group, listing.retired,
+                           std::move(listing.names)});
   }
-  return stakes;
+  return page;
 }
 
 std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& groups,

@@ -1,5 +1,6 @@
 // A backup copies its groups in turn, so it may catch an event in several, and its catalogue is of
 // a later moment than the rest. These say which group keeps an event, and make the catalogue agree.
+// A running group that has lost part of its log settles by the same stakes: see plan.h.
 #pragma once
 
 #include "tessera/tickets/moves/holdings.h"
@@ -8,7 +9,8 @@ namespace tessera::moves {
 
 // What one group's copy has of an event, or what the catalogue says of it.
 struct Stake {
-  // kAwaited: it was reserved in a group that has retired, and is to be created in this one.
+  // kAwaited: it is to be created in this group, by a restore's ruling or since its own has
+  // retired.
   enum Kind : uint8_t { kListed, kRecord, kAwaited, kWhole, kArchived };
   api::EventId event = 0;
   GroupId group = 0;  // For kListed, the one that the catalogue names.
@@ -19,6 +21,15 @@ struct Stake {
   // As in inventory::Catalogue::Listing.
   bool retired = false;
   std::vector<std::string> names;
+  // As in Residence.
+  Stay stay = Stay::kHere;
+  uint64_t entered = 0;
+  std::optional<Digest> digest;  // Of a whole copy's first manifest, if a settler has asked.
+};
+
+struct StakePage {
+  std::vector<Stake> stakes;
+  std::optional<api::EventId> through;  // Absent on the last page.
 };
 
 struct Ruling {
@@ -31,7 +42,13 @@ struct Ruling {
   bool superseded = false;
 };
 
-std::vector<Stake> stakes_of(const Holdings& holdings);
+// Those of about `most` events. A series and its dates are on one page.
+StakePage stakes_after(const Holdings& holdings, api::EventId after, size_t most);
+inline std::vector<Stake> stakes_of(const Holdings& holdings) {
+  return stakes_after(holdings, 0, SIZE_MAX).stakes;
+}
+// Of one event's stakes: its archiving, or else its newest whole copy, if there is one.
+const Stake& best_of(std::span<const Stake> stakes);
 // `groups` are those of the backup, and `stakes` all of theirs. Throws std::runtime_error if an
 // event is in none, or lives on in one after it was written off, unless the loss is accepted. It
 // then counts as archived.

@@ -33,12 +33,11 @@ constexpr int kSlowestLoad = 50;
 
 }  // namespace
 
-Shipment::Shipment(MoverPorts& ports, const MoveLimits& limits, Uid pass, uint8_t format, Open open,
+Shipment::Shipment(MoverPorts& ports, const MoveLimits& limits, api::MoveStep blank, Open open,
                    GroupId target, Instant claimed, Instant now)
     : ports_(ports),
       limits_(limits),
-      pass_(pass),
-      format_(format),
+      blank_(std::move(blank)),
       attempt_(open.attempt),
       target_(target),
       source_{open.source},
@@ -56,8 +55,9 @@ void Shipment::post(int64_t number, GroupId to, const Step& step, Instant now) {
 
 void Shipment::send(int64_t number, Letter& letter) {
   letter.due = kNever;
-  api::MoveStep step{pass_, letter.step, number >= 0 && number < bulk_pieces_};
-  step.format = format_;
+  api::MoveStep step = blank_;
+  step.step = letter.step;
+  step.can_wait = number >= 0 && number < bulk_pieces_;
   // A target that refuses the attempt sends callers here too.
   if (number == kOpen) step.groups = source_;
   ports_.send(letter.to, std::move(step), kCallTimeout + load_allowance_ / 4,

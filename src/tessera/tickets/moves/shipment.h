@@ -22,8 +22,9 @@ constexpr Duration kBurst = 2ms;
 // Sends one attempt's copy to its target, and has the source freeze the event once little is left.
 class Shipment : public std::enable_shared_from_this<Shipment> {
  public:
-  // It sends Open at its first poll. The attempt's Claim was sent at `claimed`.
-  Shipment(MoverPorts& ports, const MoveLimits& limits, Uid pass, uint8_t format, Open open,
+  // It sends Open at its first poll. The attempt's Claim was sent at `claimed`. `blank` is what
+  // all its steps have in common.
+  Shipment(MoverPorts& ports, const MoveLimits& limits, api::MoveStep blank, Open open,
            GroupId target, Instant claimed, Instant now);
 
   // When it next needs a round, or kNever.
@@ -66,8 +67,7 @@ class Shipment : public std::enable_shared_from_this<Shipment> {
 
   MoverPorts& ports_;
   const MoveLimits& limits_;
-  Uid pass_;
-  uint8_t format_;
+  api::MoveStep blank_;
   Attempt attempt_;
   GroupId target_;
   std::vector<api::GroupNames> source_;

@@ -20,6 +20,8 @@ enum Tables : state::Table {
   kStandstillsTable = 168,      // its number -> an api::Standstill
   kStandstillCountTable = 169,  // -> the newest one's number
   kNotedTable = 170,            // -> the groups for which Standing::was_noted
+  kLossesTable = 171,           // -> Losses::all
+  kFindingsTable = 172,         // -> Losses::findings
   // Under an event that is arriving.
   kStashTable = 163,  // its number -> the bytes of a piece that came before its turn
 };
@@ -63,6 +65,7 @@ class Standing {
   [[nodiscard]] bool must_enlist(GroupId group) const {
     return first_waiting_ && group >= *first_waiting_;
   }
+  [[nodiscard]] std::optional<GroupId> first_waiting() const { return first_waiting_; }
   // That holds for this group, and so for all later ones.
   void note_waiting_from(GroupId group);
   // In the heir: whether an api::NoteGroups or a restore has enrolled that group since

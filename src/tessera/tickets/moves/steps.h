@@ -5,11 +5,13 @@
 // the source has frozen the event. Any step may be lost, repeated, or come late.
 #pragma once
 
+#include <boost/mp11/algorithm.hpp>
 #include <variant>
 
 #include "tessera/replication/wire/request.h"
 #include "tessera/tickets/api/placement.h"
 #include "tessera/tickets/results/trail.h"
+#include "tessera/tickets/tenants/residence.h"
 
 namespace tessera::moves {
 
@@ -134,8 +136,84 @@ struct Enrol {
   bool accepted = false;
 };
 
+// ---- From the settler of a group that has lost part of its log, in this order ----
+
+// To every group: it is to take no more steps from before the losses that this one names. Gives an
+// Account.
+struct Bar {};
+
+// To every group. Gives a StakePage.
+struct ReadStakes {
+  api::EventId after = 0;
+  bool with_digests = false;
+};
+
+// To the settler's own group, which keeps them for the operator.
+struct Report {
+  std::vector<api::Finding> findings;
+};
+
+struct Revival {
+  api::EventId event = 0;
+  // As the group's stake had them. If either has changed, the step is refused.
+  tenants::Stay stay{};
+  uint64_t epoch = 0;
+  bool archived = false;
+  std::vector<api::EventId> paused;  // Of the event and its dates.
+};
+
+// To any group: it becomes the home of these events, whose trails had ended in a lost part.
+struct Revive {
+  uint64_t epoch = 0;
+  std::vector<Revival> events;
+};
+
+// As in Residence.
+struct Redirection {
+  api::EventId event = 0;
+  GroupId group = 0;
+  uint64_t epoch = 0;
+  uint64_t entered = 0;
+};
+
+// To the settler's own group: these events are elsewhere, so it drops any copies.
+struct Redirect {
+  std::vector<Redirection> events;
+};
+
+struct Relisting {
+  api::EventId event = 0;
+  GroupId group = 0;
+  uint64_t epoch = 0;
+  bool archived = false;
+  std::optional<Digest> digest;  // Of its manifest, if the catalogue has lost the event.
+};
+
+// To the heir, for its catalogue.
+struct Relist {
+  std::vector<Relisting> events;
+};
+
+// To the settler's own group, which then sells again.
+struct Reopen {
+  uint64_t epoch = 0;       // For all its events.
+  api::EventId newest = 0;  // Any up to this one may have been created in the lost part.
+  bool retires = false;     // The heir already answers for it.
+  // For the heir, which may have lost its record of the other groups.
+  GroupId group_count = 0;
+  std::vector<GroupId> open;
+  std::vector<GroupId> retired;
+  std::vector<GroupId> waiting;  // It may have written them off, so it does that again.
+};
+
 // The order is the encoding, so new ones go last.
 using Step = std::variant<Claim, Freeze, Undo, Leave, Open, Piece, Cancel, Close, Retire, Bequest,
-                          NoteHomes, Inquire, CancelIfIdle, Enlist, Enrol, Refusals>;
+                          NoteHomes, Inquire, CancelIfIdle, Enlist, Enrol, Refusals, Bar,
+                          ReadStakes, Report, Revive, Redirect, Relist, Reopen>;
+
+inline bool is_of_settlement(const Step& step) {
+  return step.index() >= boost::mp11::mp_find<Step, Bar>::value &&
+         step.index() <= boost::mp11::mp_find<Step, Reopen>::value;
+}
 
 }  // namespace tessera::moves

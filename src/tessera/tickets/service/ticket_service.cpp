@@ -171,6 +171,10 @@ uint64_t TicketService::note_restore(UnixMs clock, uint64_t newest_event) {
   return own_lead + parts_->custody.note_restore();
 }
 
+void TicketService::note_loss(Generation generation, Index last, UnixMs clock) {
+  parts_->custody.note_loss(generation, last, clock);
+}
+
 uint64_t TicketService::newest_event() const { return parts_->group.catalogue().newest(); }
 
 bool TicketService::gap_takes_lost_cursor() const { return parts_->group.gap_takes_lost_cursor(); }
@@ -178,6 +182,7 @@ bool TicketService::gap_takes_lost_cursor() const { return parts_->group.gap_tak
 Checksum TicketService::state_digest() {
   const tenants::Tenants& tenants = parts_->group.tenants();
   const Checksum of_moves{parts_->custody.holdings().standing.digest().value +
+                          parts_->custody.holdings().losses.digest().value +
                           tenants.digest_of_records().value};
   return checksum_of(encode(parts_->group.digest(), tenants.digest_of_results(), of_moves));
 }

@@ -14,6 +14,7 @@
 #include "tessera/base/checksum.h"
 #include "tessera/base/for_each.h"
 #include "tessera/replication/ports/service.h"
+#include "tessera/replication/wire/generation.h"
 #include "tessera/tickets/state/backend.h"
 
 namespace tessera::moves {
@@ -58,6 +59,7 @@ class TicketService final : public Service {
 
   // As in tenants::Group and moves::Custody. A checkpoint must follow.
   uint64_t note_restore(UnixMs clock, uint64_t newest_event);
+  void note_loss(Generation generation, Index last, UnixMs clock);
   [[nodiscard]] uint64_t newest_event() const;
   [[nodiscard]] bool gap_takes_lost_cursor() const;
 

@@ -3,6 +3,8 @@
 #include <bit>
 #include <numeric>
 
+#include "tessera/base/hooks.h"
+
 namespace tessera::tenants {
 namespace {
 
@@ -69,6 +71,7 @@ Group::Group(state::Store& store, GroupId id, ByteView secret, ForEach for_each)
     if (!reader.done()) still_since_ = inventory::read_stored<UnixMs>(reader, "the group's record");
   }
   raise_format(kOldestFormat);
+  tenants_.set_first_epoch(own_.first_epoch);
   tenants_.set_format(format_);
 }
 
@@ -125,6 +128,25 @@ void Group::note_restore(UnixMs clock, api::EventId newest) {
   own_.newest_restored = newest;
   own_.spare = true;
   own_.index_lead = 0;
+  own_.unsettled = own_.stays_spare = false;
+}
+
+void Group::note_loss(UnixMs clock, uint64_t index_lead) {
+  const bool stays_spare = own_.unsettled ? own_.stays_spare : own_.spare;
+  raise_format(api::kSettlementFormat);
+  note_restore(clock, own_.newest_restored);
+  own_.index_lead = index_lead;
+  own_.unsettled = true;
+  own_.stays_spare = stays_spare;
+  if (TESSERA_PLANTED("no_leap")) own_.restored_at.reset();
+}
+
+void Group::reopen(uint64_t epoch, api::EventId newest) {
+  own_.unsettled = false;
+  own_.newest_restored = std::max(own_.newest_restored, newest);
+  tenants_.set_first_epoch(own_.first_epoch = std::max(own_.first_epoch, epoch));
+  if (TESSERA_PLANTED("no_leap")) own_.spare = false;
+  if (!std::exchange(own_.stays_spare, false) && own_.spare) begin_selling(format_);
 }
 
 bool Group::gap_takes_lost_cursor() const {
@@ -143,7 +165,7 @@ void Group::follow_clock(Index index) {
 }
 
 void Group::consider_selling(const Request& request) {
-  if (puts_spare_to_use(request)) begin_selling(request.format);
+  if (!own_.unsettled && puts_spare_to_use(request)) begin_selling(request.format);
 }
 
 void Group::note_arrival() {
@@ -179,6 +201,7 @@ void Group::leap_again(uint8_t format) {
 void Group::leap(UnixMs now, bool unless_in_transit) {
   own_.restored_at.reset();
   own_.leapt_at = now;
+  own_.lost_at = 0;
   const uint64_t serial = std::max(own_.leapt_serial, api::serial_of(catalogue_.newest()));
   own_.leapt_serial = inventory::leap_from(serial, now, kSlowLeapPerMs);
   tenants_.renumber([&](Event& event, bool in_transit) {

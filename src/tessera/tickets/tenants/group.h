@@ -88,6 +88,21 @@ class Group {
   // What callers' positions are ahead of the log's, in whole entries.
   [[nodiscard]] Position position_lead() const { return position_of(Index{own_.index_lead}, 0); }
 
+  // ---- Losses ----
+
+  // As note_restore, for a group that has lost the end of its log while the others went on. It is a
+  // spare, which no write puts to use, until it is reopened.
+  void note_loss(UnixMs clock, uint64_t index_lead);
+  [[nodiscard]] bool is_unsettled() const { return own_.unsettled; }
+  // `epoch` is for the events without a record, and `newest` as in note_restore.
+  void reopen(uint64_t epoch, api::EventId newest);
+  // In group 0: tells the feed of orders that whole events may be lost.
+  void note_loss_elsewhere() { own_.lost_at = std::max(time(), last_restore() + 1); }
+  // Where the events' serial numbers go on from after a restore or a loss.
+  [[nodiscard]] uint64_t leapt_serial() const { return own_.leapt_serial; }
+  // A spare's holds get back the time that they have stood still so far.
+  void return_still_time();
+
   // As Tenants::save.
   [[nodiscard]] std::function<void(state::Batch&)> save();
   // Of the events, the catalogue and the group's record.
@@ -97,6 +112,7 @@ class Group {
   // As it is stored.
   struct Record {
     using Growable = void;
+    static constexpr size_t kFirstFields = 7;
     std::optional<UnixMs> time;         // Of the last entry.
     std::optional<UnixMs> restored_at;  // Until the numbers have leapt.
     api::EventId newest_restored = 0;   // An event up to this may have been created, and lost.
@@ -104,6 +120,10 @@ class Group {
     bool spare = false;  // It has had no write since its restore.
     UnixMs leapt_at = 0;
     uint64_t index_lead = 0;
+    bool unsettled = false;
+    bool stays_spare = false;  // Once it has settled, since it was one before its loss.
+    uint64_t first_epoch = 0;  // As in Lane.
+    UnixMs lost_at = 0;        // When group 0 heard of another's loss, if it has not leapt since.
   };
 
   api::Result decode_and_decide(Turn& turn, const Request& request, UnixMs now);
@@ -122,7 +142,10 @@ class Group {
 
   // Nobody may pay at a spare, so its holds do not age.
   [[nodiscard]] bool stands_still() const { return own_.spare && format_ >= kStillSpareFormat; }
-  void return_still_time();
+  // The ID of the feed's one record that belongs to no event, or 0.
+  [[nodiscard]] api::RecordId last_restore() const {
+    return own_.lost_at != 0 ? own_.lost_at : own_.leapt_at;
+  }
   void consider_selling(const Request& request);
   void begin_selling(uint8_t format);
   void leap_again(uint8_t format);

@@ -25,6 +25,7 @@ struct Lane {
 
   GroupId group;
   uint8_t format = 0;          // As Tenants::format.
+  uint64_t first_epoch = 0;    // Of an event that was created here, and has no record.
   state::Store& store;         // The open batch.
   results::Recorder recorder;  // Unsaved outcomes, their running digest, and the budgets.
   inventory::HoldCipher cipher;

@@ -105,7 +105,7 @@ Result Group::run(Turn& turn, T& command, const Request& request, UnixMs now) {
   } else if constexpr (std::same_as<T, api::DropConsumer>) {
     return consumers_.drop(command.name);
   } else if constexpr (std::same_as<T, api::Acknowledge>) {
-    if (request.scope == api::kCatalogue) return consumers_.acknowledge(command, own_.leapt_at);
+    if (request.scope == api::kCatalogue) return consumers_.acknowledge(command, last_restore());
     return turn.seats() != nullptr ? acknowledge(*turn.seats(), command) : Status::kUnknownEvent;
   } else if constexpr (api::CatalogueCommand<T>) {
     return catalogue_.run(command);
@@ -187,9 +187,9 @@ Result Group::decide(Turn& turn, const Request& request, UnixMs now) {
 Result Group::read_feed(const api::ReadFeed& command, Stamp stamp) const {
   if (command.limit == 0) return Status::kInvalid;
   api::FeedPage page{{command.consumer}};
-  if (consumers_.lacks(command.consumer, own_.leapt_at)) {
+  if (consumers_.lacks(command.consumer, last_restore())) {
     api::FeedRecord& restore = page.records.emplace_back();
-    restore.id = own_.leapt_at;
+    restore.id = last_restore();
     restore.kind = api::RecordKind::kRestored;
     page.receipt.last.push_back({api::kCatalogue, restore.id});
   }
@@ -203,7 +203,7 @@ Result Group::read_lags(const api::ReadLags& command) const {
   api::ConsumerList list{command.consumers};
   for (const api::Consumer& consumer : command.consumers) {
     api::Lag& lag = list.lags.emplace_back(lag_of(consumer, tenants_));
-    if (consumers_.lacks(consumer, own_.leapt_at)) ++lag.records;
+    if (consumers_.lacks(consumer, last_restore())) ++lag.records;
   }
   return list;
 }

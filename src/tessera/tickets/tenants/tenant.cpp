@@ -3,6 +3,7 @@
 #include "tessera/base/check.h"
 #include "tessera/base/hooks.h"
 #include "tessera/compat/api/previous_commands.h"
+#include "tessera/tickets/inventory/corrections.h"
 #include "tessera/tickets/tenants/filing.h"
 #include "tessera/tickets/tenants/identity.h"
 
@@ -172,6 +173,20 @@ void Tenant::settle_in(GroupId home, uint64_t epoch, bool archived, UnixMs now) 
     if (show->seats_) show->seats_->leap(now);
   }
   resume(here, {known.frozen_at.time, known.shown({0, now}, lane().format).time});
+}
+
+void Tenant::leap_revisions(UnixMs now) {
+  for (Show* show : shows()) {
+    if (show->seats_) show->seats_->leap_revisions(now);
+  }
+}
+
+void Tenant::pause(api::EventId event, UnixMs now) {
+  Show* const show = find_show(event);
+  if (show == nullptr || !show->seats_) return;
+  api::Pause command;
+  inventory::Correction(*show->seats_, lane().format, now).run(command);
+  show->tend(now);
 }
 
 // A record never runs backwards, which is what keeps a frozen copy from thawing once its event has

@@ -31,7 +31,10 @@ class alignas(kCacheLineBytes) Tenant {
   // Null if it has had nothing to do with moves here.
   [[nodiscard]] const Residence* record() const { return record_.get(); }
   [[nodiscard]] Residence residence() const {
-    return record_ ? *record_ : birth_residence(id(), lane().group);
+    if (record_) return *record_;
+    Residence born = birth_residence(id(), lane().group);
+    if (born.stay == Stay::kHere && !own_.is_vacant()) born.epoch = lane().first_epoch;
+    return born;
   }
 
   // ---- Applying. No request may be given to one that is frozen or arriving. ----
@@ -71,10 +74,13 @@ class alignas(kCacheLineBytes) Tenant {
   void resume(Residence next, Waking waking);
   // All that it had is dropped, and its events count as archived here.
   void settle_archived(Residence next);
-  // For a backup's copy, whose time is `now`: it comes to rest in the group `home`.
+  // For a backup's copy, or after a loss: at the time `now` it comes to rest in the group `home`.
   void settle_in(GroupId home, uint64_t epoch, bool archived, UnixMs now);
   // For such a copy too: it archives a live date.
   void give_up_date(api::EventId event, UnixMs now);
+  // After a loss, for all its live events, and for one.
+  void leap_revisions(UnixMs now);
+  void pause(api::EventId event, UnixMs now);
 
  private:
   friend class Tenants;

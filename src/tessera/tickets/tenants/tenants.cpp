@@ -81,8 +81,8 @@ const Residence* Tenants::record_of(EventId event) const {
 }
 
 Residence Tenants::residence_of(EventId event) const {
-  const Residence* record = record_of(event);
-  return record != nullptr ? *record : birth_residence(event, lane_.group);
+  const Tenant* tenant = find(event);
+  return tenant != nullptr ? tenant->residence() : birth_residence(event, lane_.group);
 }
 
 const inventory::Event* Tenants::seats_of(EventId event) const {

@@ -20,6 +20,8 @@ class Tenants {
     lane_.format = format;
     lane_.recorder.set_format(format);
   }
+  // As in Lane.
+  void set_first_epoch(uint64_t epoch) { lane_.first_epoch = epoch; }
 
   // The event's tenant, which is a vacant one if the group knows nothing of it. It lasts at least
   // until the next `sweep`. A new one may wait for the disk.

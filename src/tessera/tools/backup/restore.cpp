@@ -120,18 +120,6 @@ void pledge(const Path& data_folder, uint8_t format) {
   storage::write_identity(disk, data_folder, *identity);
 }
 
-// A restored group's positions follow its replicas' clocks, and so pass those that were lost. That
-// fails if wrong clocks once took them far ahead. Then this host's time of day sets restores apart.
-Index index_after(uint64_t highest, UnixMs backed_up_at, UnixMs clock) {
-  using inventory::kSlowLeapPerMs;
-  constexpr UnixMs kDayMs = 24h / 1ms;
-  // An event brings its positions from another group, whose clocks may be this far ahead.
-  constexpr UnixMs kMostSkewMs = 5'000;
-  if (highest < inventory::count_by_clock(backed_up_at + kMostSkewMs, kSlowLeapPerMs))
-    return Index{highest + 1};
-  return Index{inventory::leap_from(highest, clock % kDayMs, kSlowLeapPerMs)};
-}
-
 }  // namespace
 
 bool is_intact(const Path& folder, GroupId group, const SavedGroup& saved) {
@@ -215,7 +203,7 @@ Restored restore(const Path& folder, const Contents& contents, const Path& clust
       census.settle(loaded.service->custody());
       if (group == 0) newest_event = loaded.service->newest_event();
       const uint64_t lead = loaded.service->note_restore(clock, newest_event);
-      meta.index = index_after(last + lead, meta.time, clock);
+      meta.index = Index{inventory::index_after(last + lead, meta.time, clock)};
       loaded.service->freeze(encode_meta(meta))();
     }
   }

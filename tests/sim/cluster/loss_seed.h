@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sim/harness/seed.h"
+
+namespace tessera::sim {
+
+// Draws a cluster in which events move, and are created, amended and archived, while groups lose
+// the ends of their logs and are recovered. It checks all that happens.
+Outcome run_loss_seed(uint64_t seed, int verbosity = 0);
+
+}  // namespace tessera::sim
