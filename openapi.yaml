@@ -1240,16 +1240,12 @@ paths:
       tags: [reads]
       security: []
       summary: See which groups the gateway cannot reach
+      description: If it reaches none, the answer is a 503 with the code `unreachable`.
       parameters:
         - {name: all, in: query, schema: {type: boolean}, description: Give 503 unless it reaches every group}
       responses:
         "200":
           description: It reaches a group that has a leader
-          content:
-            application/json:
-              schema: {$ref: "#/components/schemas/Readiness"}
-        "503":
-          description: It reaches none, or with `all` not every one
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Readiness"}
@@ -1423,7 +1419,7 @@ components:
       type: object
       required: [status, unreachable]
       properties:
-        status: {type: string, enum: [ok, degraded, unavailable]}
+        status: {type: string, enum: [ok, degraded]}
         unreachable:
           type: array
           description: The groups in which no replica that hears a leader has answered for 4 s
@@ -1526,7 +1522,7 @@ components:
                  invalid_manifest, unauthorized, no_such_path, wrong_method, malformed_http,
                  head_too_large, body_too_large, too_slow, too_many_connections, overloaded,
                  payload_damaged,
-                 length_required, timed_out, internal_error]
+                 length_required, timed_out, unreachable, internal_error]
         outcome:
           type: string
           enum: [not_done, unknown]

@@ -110,7 +110,7 @@ class Api(ClusterTest):
         self.assertEqual(len(client.getCluster()["groups"]), 1)
         self.assertIn("# TYPE", client.getMetrics()["text"])
         self.assertEqual(client.getHealth(), {"status": "ok"})
-        self.assertIn("unreachable", client.getReadiness())
+        self.assertEqual(client.getReadiness()["unreachable"], [])
 
     @for_each_kind
     def test_a_tour(self, kind: str) -> None:

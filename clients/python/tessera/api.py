@@ -46,7 +46,7 @@ Problem = TypedDict("Problem", {
         "dates_live", "other_buyer", "cancelled", "unknown_consumer", "feed_unread",
         "invalid_manifest", "unauthorized", "no_such_path", "wrong_method", "malformed_http",
         "head_too_large", "body_too_large", "too_slow", "too_many_connections", "overloaded",
-        "payload_damaged", "length_required", "timed_out", "internal_error"],
+        "payload_damaged", "length_required", "timed_out", "unreachable", "internal_error"],
     # After `unknown`, retry with the same key to find out
     "outcome": Literal["not_done", "unknown"],
     "event": NotRequired[EventId],
@@ -794,7 +794,7 @@ ReadinessUnreachableItem = TypedDict("ReadinessUnreachableItem", {
     "reason": str,
 })
 Readiness = TypedDict("Readiness", {
-    "status": Literal["ok", "degraded", "unavailable"],
+    "status": Literal["ok", "degraded"],
     # The groups in which no replica that hears a leader has answered for 4 s
     "unreachable": list[ReadinessUnreachableItem],
 })
@@ -1385,5 +1385,6 @@ class Operations:
     def get_readiness(
         self, *, all: bool = ABSENT, timeout: float | None = None
     ) -> Request[Readiness]:
-        """See which groups the gateway cannot reach."""
+        """See which groups the gateway cannot reach. If it reaches none, the answer is a 503 with
+        the code `unreachable`."""
         return Request(_get_readiness, [], {"all": all}, timeout)

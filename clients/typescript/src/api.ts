@@ -42,7 +42,7 @@ export interface Problem {
     "other_buyer" | "cancelled" | "unknown_consumer" | "feed_unread" | "invalid_manifest" |
     "unauthorized" | "no_such_path" | "wrong_method" | "malformed_http" | "head_too_large" |
     "body_too_large" | "too_slow" | "too_many_connections" | "overloaded" | "payload_damaged" |
-    "length_required" | "timed_out" | "internal_error";
+    "length_required" | "timed_out" | "unreachable" | "internal_error";
   /** After `unknown`, retry with the same key to find out */
   outcome: "not_done" | "unknown";
   event?: EventId;
@@ -790,7 +790,7 @@ export interface ReadinessUnreachableItem {
   reason: string;
 }
 export interface Readiness {
-  status: "ok" | "degraded" | "unavailable";
+  status: "ok" | "degraded";
   /** The groups in which no replica that hears a leader has answered for 4 s */
   unreachable: Array<ReadinessUnreachableItem>;
 }
@@ -1561,7 +1561,8 @@ export abstract class Operations {
     return this.call(getHealth, [], fields);
   }
 
-  /** See which groups the gateway cannot reach. */
+  /** See which groups the gateway cannot reach. If it reaches none, the answer is a 503 with the
+   * code `unreachable`. */
   getReadiness(fields?: GetReadinessFields): Promise<Readiness> {
     return this.call(getReadiness, [], fields);
   }

@@ -147,7 +147,7 @@ class Operations(ClusterTest):
         for group in operator.get("/v1/cluster")["groups"]:
             self.assertEqual(len(group["replicas"]), 3)
         self.assertEqual(operator.get("/healthz")["status"], "ok")
-        eventually(lambda: operator.get("/readyz?all=true")["status"] == "ok")
+        eventually(lambda: operator.get("/readyz?all=true").status == 200)
         self.assertGreater(operator.metrics()["tessera_gateway_bodies_total"], 0)
 
     def correct(self) -> None:

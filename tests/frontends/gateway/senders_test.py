@@ -41,8 +41,11 @@ class Senders(ClusterTest):
                 # Connections are dealt out in turn, so every thread gets two.
                 with ThreadPoolExecutor(16) as pool:
                     answers = list(pool.map(caller.get, [event] * 16))
+                self.assertEqual(caller.get("/readyz?all=true").problem,
+                                 (503, "unreachable", "not_done"))
             self.assertEqual({answer.status for answer in answers}, {504})
-            self.assertEqual(len(ports_heard_by(replica)), 1)
+            # The other only asks where the group is, for /readyz.
+            self.assertEqual(len(ports_heard_by(replica)), 2)
 
 
 if __name__ == "__main__":

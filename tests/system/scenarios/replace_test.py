@@ -159,7 +159,8 @@ def test_a_gateway_says_which_group_it_cannot_reach():
     lost = {"group": 1, "reason": "none of its replicas answers"}
     degraded = 200, {"status": "degraded", "unreachable": [lost]}
     eventually(lambda: web("GET", "/readyz") == degraded, "the loss of group 1")
-    assert web("GET", "/readyz?all=true")[0] == 503
+    status, problem = web("GET", "/readyz?all=true")
+    assert (status, problem["detail"]) == (503, "group 1: none of its replicas answers"), problem
     log = cluster.folder / "gateway-8080.out"
     eventually(lambda: f"cannot reach group 1 at {name_of(1, 0, 1)}" in log.read_text(), "the line")
     cluster.stop((0, 0))

@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "tessera/frontends/gateway/call.h"
+#include "tessera/frontends/gateway/problems.h"
 #include "tessera/tickets/json/build.h"
 
 namespace tessera::gateway {
@@ -92,13 +92,20 @@ http::Response Lookout::readiness(bool all) const {
   }
   const bool reaches_any = lost.size() < contacts_.size();
   lock.unlock();
+  if (!reaches_any || (all && !lost.empty())) {
+    std::string detail;
+    for (const auto& [group, problem] : lost) {
+      detail += fmt::format("{}group {}: {}", detail.empty() ? "" : "; ", group, problem);
+    }
+    return to_response({503, "unreachable", "The gateway cannot reach a group", detail});
+  }
   json::Object body = json::make_object();
-  body["status"] = !reaches_any ? "unavailable" : lost.empty() ? "ok" : "degraded";
+  body["status"] = lost.empty() ? "ok" : "degraded";
   json::put_objects(body, "unreachable", lost, [](json::Object& item, const auto& one) {
     item["group"] = one.first;
     item["reason"] = one.second;
   });
-  return json_response(reaches_any && (lost.empty() || !all) ? 200 : 503, body);
+  return json_response(200, body);
 }
 
 }  // namespace tessera::gateway

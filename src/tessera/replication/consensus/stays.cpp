@@ -169,11 +169,10 @@ void Stays::note_shunning(const wire::StayAnswer& answer) {
     // Peers may take a replaced machine for its successor while that one is silent.
     shunning_ &= ~only(answer.id);
   }
-  if (was_astray || !astray()) return;
+  // A new machine is expected to be astray until `replace` has given it its place.
+  if (was_astray || !astray() || parts_.context.tutored || parts_.log.last() == Index{}) return;
   parts_.context.observer.note(
-      parts_.log.last() == Index{}
-          ? "another machine has its place. It waits for `tessera replace`"
-          : "its peers look for it at another address. If it has been moved or replaced, stop it");
+      "its peers look for it at another address. If it has been moved or replaced, stop it");
 }
 
 // The best log among those that are counted says who votes. Any may be taken for the best, since to
