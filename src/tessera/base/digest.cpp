@@ -1,11 +1,9 @@
 #include "tessera/base/digest.h"
 
-#include <openssl/evp.h>
-
-#include <memory>
-
-#include "tessera/base/check.h"
-#include "tessera/base/per_thread.h"
+// The newer interface, EVP, allocates and wipes a context for each digest.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/crypto.h>
+#include <openssl/sha.h>
 
 namespace tessera {
 namespace {
@@ -19,16 +17,11 @@ namespace {
 }  // namespace
 
 Digest digest_of(ByteView bytes) {
-  static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  const auto& context = per_thread([] {
-    return std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>(EVP_MD_CTX_new(),
-                                                                   EVP_MD_CTX_free);
-  });
+  SHA256_CTX context;
   std::array<uint64_t, 4> words{};
-  TESSERA_CHECK(
-      EVP_DigestInit_ex2(context.get(), sha256, nullptr) == 1 &&
-      EVP_DigestUpdate(context.get(), bytes.data(), bytes.size()) == 1 &&
-      EVP_DigestFinal_ex(context.get(), reinterpret_cast<uint8_t*>(words.data()), nullptr) == 1);
+  SHA256_Init(&context);
+  SHA256_Update(&context, bytes.data(), bytes.size());
+  SHA256_Final(reinterpret_cast<uint8_t*>(words.data()), &context);
   return {{words[0], words[1], words[2]}};
 }
 

@@ -8,7 +8,6 @@
 #include <cstring>
 
 #include "tessera/base/check.h"
-#include "tessera/base/digest.h"
 #include "tessera/compat/net/unsalted.h"
 #include "tessera/host/os/random.h"
 
@@ -94,7 +93,6 @@ Sealer::Sealer(const Keyring& keyring, uint64_t first_counter, uint8_t version)
   [[maybe_unused]] static const bool loaded = [] {
     Keyring any;
     any.keys.sale.emplace();
-    digest_of({});
     derive_cipher(Secrets(any), Which::kInUse, {.kind = KeyKind::kSale});
     return true;
   }();
