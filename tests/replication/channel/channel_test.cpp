@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 #include <random>
 
 #include "sim/harness/names.h"
@@ -60,6 +61,7 @@ class OneWrite : public testing::Test, Network {
   wire::Feedback feedback;
   size_t most_asked_for_members = 0;  // At once.
   std::optional<Ending> ending;
+  std::map<uint64_t, Bytes> bodies;  // As they were sent, by their numbers.
 
  private:
   void send(std::span<const Address> to, KeyKind, ByteView head, ByteView tail) override {
@@ -67,6 +69,12 @@ class OneWrite : public testing::Test, Network {
       most_asked_for_members = std::max(most_asked_for_members, to.size());
     }
     sent_bytes_ += tail.size();
+    const auto message = decode<wire::ToReplica>(head);
+    if (const auto* piece = message ? std::get_if<wire::BodyPiece>(&*message) : nullptr) {
+      Bytes& body = bodies[piece->sequence];
+      body.resize(piece->shape().size());
+      std::ranges::copy(tail, body.begin() + piece->offset);
+    }
   }
 
   size_t sent_bytes_ = 0;
@@ -103,6 +111,24 @@ TEST_F(OneWrite, IsFollowedByLargeReadsThatEachGetTheirTurn) {
     answer(sequence, parcel);
   }
   EXPECT_EQ(turns, (std::vector{0, 1, 2, 3, 4, 0, 1}));
+}
+
+// A flight keeps no copy of its payloads, but gathers them from its calls.
+TEST_F(OneWrite, IsFollowedByABodyThatIsSentAgainWholeAfterSomeOfItsCallsHaveLeftIt) {
+  feedback.live = true;
+  answer(1);
+  uint8_t filler = 0;
+  for (const RequestKind kind : {RequestKind::kWrite, RequestKind::kKeptPayload, RequestKind::kRead,
+                                 RequestKind::kWrite, RequestKind::kWrite}) {
+    submit({.kind = kind, .payload = Bytes(300, ++filler), .done = [](const Completion&) {}});
+  }
+  pass(1ms);
+  const Bytes first = std::exchange(bodies.at(2), {});
+  ASSERT_GT(first.size(), 5 * 300);
+  answer(2, encode(wire::ParcelAnswer{0}, wire::ParcelAnswer{2, wire::ParcelAnswer::kNoRoom},
+                   wire::ParcelAnswer{3, wire::ParcelAnswer::kNoRoom}));
+  hear(wire::BodyMissing{2, {{0, static_cast<uint32_t>(first.size())}}});
+  EXPECT_EQ(bodies.at(2), first);
 }
 
 TEST_F(OneWrite, IsSentAgainOnlyWithCredit) {

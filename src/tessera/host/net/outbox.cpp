@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "tessera/base/per_thread.h"
 #include "tessera/replication/wire/limits.h"
 
 namespace tessera::net {
@@ -16,6 +17,11 @@ constexpr size_t kMaxQueuedBytes = 256 * kKiB;
 constexpr size_t kMaxQueuedStretches = 1024;
 // UDP_MAX_SEGMENTS, in the oldest kernels that have GSO.
 constexpr size_t kMaxSegments = 64;
+
+// A thread's outboxes mostly take turns, so one arena serves them all and stays in the cache.
+std::vector<Bytes>& spare_arenas() {
+  return per_thread([] { return std::vector<Bytes>(); });
+}
 
 template <class T>
 void add_control(msghdr& header, int level, int type, const T& value) {
@@ -40,6 +46,10 @@ bool Outbox::has_room(size_t size) const {
 }
 
 std::span<uint8_t> Outbox::compose(size_t size) {
+  if (std::vector<Bytes>& spares = spare_arenas(); arena_.empty() && !spares.empty()) {
+    arena_ = std::move(spares.back());
+    spares.pop_back();
+  }
   newest_ = used_;
   used_ += size;
   if (arena_.size() < used_) arena_.resize(used_);
@@ -129,14 +139,16 @@ void Outbox::send_singly(int fd, msghdr train, size_t segment) {
   }
 }
 
+void Outbox::flush() {
+  if (!trains_.empty()) send_trains();
+  used_ = 0;
+  if (!arena_.empty()) spare_arenas().push_back(std::exchange(arena_, {}));
+}
+
 // Datagrams for a host that is off wait seconds for its link address, and count against the send
 // buffer meanwhile. Two such hosts fill a buffer of the default size. So what a full buffer refuses
 // goes through a twin socket. The kernel bounds each host's queue and each device's by itself.
-void Outbox::flush() {
-  if (trains_.empty()) {
-    used_ = 0;
-    return;
-  }
+void Outbox::send_trains() {
   lay_out();
   std::optional<Descriptor> twin;
   size_t twin_from = SIZE_MAX;
@@ -161,7 +173,6 @@ void Outbox::flush() {
       count_refusal(refused, train.count);
     }
   }
-  used_ = 0;
   stretches_.clear();
   trains_.clear();
   last_train_.erase(last_train_.begin(), last_train_.end());  // clear() would free the table.

@@ -70,6 +70,7 @@ class Outbox {
   };
 
   void lay_out();
+  void send_trains();
   void count_refusal(const msghdr& refused, size_t datagrams);
   void send_singly(int fd, msghdr train, size_t segment);
 

@@ -23,7 +23,7 @@ struct Completion {
   Stamp stamp;
   ByteView result;  // Lasts for the callback.
   Stages stages;
-  Call* call = nullptr;  // The callback may take it, to send it elsewhere.
+  Call* call = nullptr;  // The callback may take its command, but must leave its payload.
   uint8_t format = 0;    // Of the entry that answered it, or 0 if that is not known.
 };
 

@@ -1,5 +1,7 @@
 #include "tessera/replication/channel/channel.h"
 
+#include "tessera/base/per_thread.h"
+#include "tessera/base/prefetch.h"
 #include "tessera/replication/channel/flights.h"
 
 namespace tessera::channel {
@@ -9,6 +11,8 @@ constexpr Duration kLongestGap = 50ms;
 // For a client that sends beyond its window. The gap that thousands share would shed its calls.
 constexpr Duration kHeavyGap = 10ms;
 constexpr Duration kDeadlineGrain = 5ms;
+// The processor fetches the rest of a longer payload ahead by itself.
+constexpr size_t kPrefetchedBytes = kKiB;
 
 uint64_t draws_of(const Flight& flight) {
   uint64_t all = 0;
@@ -52,10 +56,21 @@ struct Channel::Parts {
 };
 
 void Channel::Parts::multicast(Flight& flight, uint64_t sequence, wire::Demand demand) {
-  wire::BuiltBody built = builder.finish(draws_of(flight));
+  for (const OpenCall& call : flight.calls) {
+    // The calls have left the cache while they waited. The next comes back while this is hashed.
+    if (const OpenCall* next = &call + 1; &call != &flight.calls.back()) {
+      prefetch(next->command.data());
+      prefetch(next->payload.data(), std::min(next->payload.size(), kPrefetchedBytes));
+    }
+    builder.lend(call.kind, call.scope, call.id, call.command, call.payload, call.new_id);
+  }
+  // All of a thread's bodies pass through one buffer, which so stays in the cache.
+  Bytes& buffer = per_thread([] { return Bytes(); });
+  wire::BuiltBody built = builder.finish(draws_of(flight), std::move(buffer));
+  buffer = std::move(built.bytes);
   flight.name = wire::name_of(built.digest);
-  flight.body = std::move(built.bytes);
-  const auto extra_size = static_cast<uint32_t>(flight.body.size() - built.core_size);
+  flight.body = built.compressed ? buffer : copy_of(ByteView(buffer).first(built.core_size));
+  const auto extra_size = static_cast<uint32_t>(buffer.size() - built.core_size);
   const auto any = [&](auto test) { return std::ranges::any_of(flight.calls, test); };
   // Its last keepers may be why a call comes again.
   const bool to_all = extra_size == 0 || settings.copies == Copies::kAll ||
@@ -70,11 +85,13 @@ void Channel::Parts::multicast(Flight& flight, uint64_t sequence, wire::Demand d
                   .keepers = keepers,
                   .flags = any(&OpenCall::urgent) ? wire::BodyPiece::kUrgent : uint16_t{0},
                   .demand = demand};
-  route.multicast(flight.piece, flight.body, credit.grant().open);
+  route.multicast(flight.piece, buffer, credit.grant().open);
   if (keepers != route.everyone()) ++traffic.bodies_thinned;
 }
 
 void Channel::Parts::submit_to_relay(Flight& flight, uint64_t sequence, wire::Demand demand) {
+  for (const OpenCall& call : flight.calls)
+    relay_builder.add(call.kind, call.scope, call.id, call.command, call.payload, call.new_id);
   const wire::Packed packed = relay_builder.packed();
   flight.name = checksum_of(packed.requests, draws_of(flight));
   flight.body.reserve(wire::Submit::kMaxHeadBytes + relay_builder.size());
@@ -95,8 +112,6 @@ void Channel::Parts::send_body(size_t most_bytes, ReplicaId relay, Instant now) 
        (flight.calls.empty() || flight.charge + next->bytes() <= most_bytes);
        next = backlog.next(now)) {
     OpenCall& call = flight.calls.emplace_back(backlog.pop(now));
-    (relay != kNoReplica ? relay_builder : builder)
-        .add(call.kind, call.scope, call.id, call.command, call.payload, call.new_id);
     flight.charge += call.bytes();
     flight.awaited_until = std::max(flight.awaited_until, call.deadline);
     call.tries += call.tries < UINT8_MAX ? 1 : 0;

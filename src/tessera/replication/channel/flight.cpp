@@ -1,5 +1,7 @@
 #include "tessera/replication/channel/flight.h"
 
+#include "tessera/base/check.h"
+
 namespace tessera::channel {
 namespace {
 
@@ -16,7 +18,24 @@ bool waits_for_parcel(const OpenCall& call, Instant began) {
   return began <= call.deadline && !(call.abandoned && call.abandoned());
 }
 
+// A copy goes on, since the flight may still need the payload.
+OpenCall hand_on(OpenCall& call) {
+  OpenCall copy = call;
+  call.done = nullptr;
+  return copy;
+}
+
 }  // namespace
+
+ByteView Flight::whole_body() {
+  if (body.size() == size()) return body;
+  body.reserve(size());
+  for (const OpenCall& call : calls) {
+    if (wire::payload_goes_in_extra(call.kind)) append(body, call.payload);
+  }
+  TESSERA_CHECK(body.size() == piece.shape().size());
+  return body;
+}
 
 void Flight::answer(ByteView parcel, uint8_t format, Stages stages, Backlog& backlog) {
   Reader reader(parcel);
@@ -30,9 +49,9 @@ void Flight::answer(ByteView parcel, uint8_t format, Stages stages, Backlog& bac
       if (!answer.result.empty() && call.is_plain_read() && ++call.refusals == kMaxRefusals) {
         call.end(Ending::kShed, {}, answer.result);
       } else if (call.is_plain_read()) {
-        without_room.push_back(std::exchange(call, {}));
+        without_room.push_back(hand_on(call));
       } else {
-        backlog.put_back(std::exchange(call, {}));
+        backlog.put_back(hand_on(call));
       }
       continue;
     }

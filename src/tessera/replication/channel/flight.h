@@ -8,6 +8,7 @@ namespace tessera::channel {
 // A body that has been sent and not fully answered.
 struct Flight {
   wire::BodyPiece piece;
+  // Without an extra that is only the calls' payloads. Those stay in `calls`, also once they end.
   Bytes body;
   wire::BodyName name;
   std::vector<OpenCall> calls;
@@ -29,6 +30,9 @@ struct Flight {
   // had no room for back in the backlog.
   void take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes, const Stages& stages,
             Backlog& backlog, Instant now);
+  [[nodiscard]] size_t size() const { return std::max<size_t>(body.size(), piece.shape().size()); }
+  // With its extra, to be sent again.
+  ByteView whole_body();
   // The one parcel to ask for, or null. Several replicas may be offering the same answers.
   [[nodiscard]] Pull* pulled();
   // Whether a piece has come so lately that the rest is worth more than a new start.

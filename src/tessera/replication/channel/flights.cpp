@@ -145,7 +145,7 @@ void Flights::on_missing(ReplicaId from, const wire::BodyMissing& missing, Insta
   if (!credit_.may_resend(now) || !contains(credit_.grant().open, from)) return;
   count_resent(flight);
   flight.piece.demand.awaited_ms = wire::Demand::ms_until(flight.awaited_until, now);
-  const size_t bytes = route_.resend(from, flight.piece, flight.body, missing.ranges);
+  const size_t bytes = route_.resend(from, flight.piece, flight.whole_body(), missing.ranges);
   credit_.on_resent(bytes, now);
   traffic_.extra_bytes += bytes;
 }
@@ -234,7 +234,7 @@ void Flights::hear(const wire::Feedback& feedback, Instant now) {
 // Only the leader can say that a body was ordered long ago. A huge one may still be on its way.
 bool Flights::may_be_forgotten(const Flight& flight, Instant now) const {
   const Instant long_ago = now - wire::kAnswerLife;
-  return flight.touched < long_ago && flight.body.size() <= 2 * wire::kFullBodyBytes &&
+  return flight.touched < long_ago && flight.size() <= 2 * wire::kFullBodyBytes &&
          credit_.last_word_was_live() && credit_.live(now) && route_.leader() != kNoReplica &&
          route_.heard(route_.leader()) < long_ago;
 }

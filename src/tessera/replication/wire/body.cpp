@@ -67,6 +67,13 @@ BodyBuilder::~BodyBuilder() = default;
 
 void BodyBuilder::add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
                       ByteView payload, bool new_id) {
+  lend(kind, scope, id, command, payload, new_id);
+  for (const ByteView lent : lent_) append(extra_, lent);
+  lent_.clear();
+}
+
+void BodyBuilder::lend(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
+                       ByteView payload, bool new_id) {
   const bool own_client = kind != RequestKind::kRead && id.client != client_;
   Writer out(requests_);
   out.put(static_cast<uint8_t>(static_cast<uint8_t>(kind) | (own_client ? kOwnClient : 0) |
@@ -74,14 +81,14 @@ void BodyBuilder::add(RequestKind kind, uint64_t scope, const RequestId& id, Byt
           scope);
   if (own_client) out.put(id.client);
   if (kind != RequestKind::kRead) out.put(id.counter);
-  out.put(command);
-  if (kind == RequestKind::kKeptPayload) {
-    out.put(payload);
+  if (!payload_goes_in_extra(kind)) {
+    out.put(command, payload);
+  } else if (payload.empty()) {
+    out.put(command, payload.size());
   } else {
-    out.put(payload.size());
-    if (!payload.empty()) out.put(digest_of(payload));
-    if (!payload.empty() && !new_id) out.put(checksum_of(payload));
-    append(extra_, payload);
+    out.put(command, payload.size(), digest_of(payload));
+    if (!new_id) out.put(checksum_of(payload));
+    lent_.push_back(payload);
   }
   ++count_;
 }
@@ -96,23 +103,35 @@ void BodyBuilder::clear() {
   count_ = 0;
   requests_.clear();
   extra_.clear();
+  lent_.clear();
 }
 
-BuiltBody BodyBuilder::finish(uint64_t draw) {
-  const ByteView shrunk = compressor_->shrink(extra_);
-  const ByteView extra = shrunk.empty() ? ByteView(extra_) : shrunk;
-  BuiltBody body;
-  body.bytes.reserve(sizeof(CoreHeader) + requests_.size() + sizeof draw + extra.size());
-  Writer(body.bytes)
-      .put(CoreHeader{client_, static_cast<uint32_t>(extra.size()), checksum_of(extra),
-                      !shrunk.empty(), count_});
+BuiltBody BodyBuilder::finish(uint64_t draw, Bytes buffer) {
+  BuiltBody body{std::move(buffer)};
+  if (lent_.empty()) lent_.emplace_back(extra_);
+  lay_out(body, lent_, draw);
+  const ByteView shrunk = compressor_->shrink(ByteView(body.bytes).subspan(body.core_size));
+  body.compressed = !shrunk.empty();
+  if (body.compressed) lay_out(body, {&shrunk, 1}, draw);
+  body.digest = digest_of(ByteView(body.bytes).first(body.core_size));
+  clear();
+  return body;
+}
+
+void BodyBuilder::lay_out(BuiltBody& body, std::span<const ByteView> extra, uint64_t draw) const {
+  CoreHeader header{.client = client_, .extra_compressed = body.compressed, .requests = count_};
+  for (const ByteView part : extra) header.extra_size += part.size();
+  body.bytes.clear();
+  body.bytes.reserve(sizeof header + requests_.size() + sizeof draw + header.extra_size);
+  Writer(body.bytes).put(header);
   append(body.bytes, requests_);
   if (draw != 0) Writer(body.bytes).put(Checksum{draw});
   body.core_size = static_cast<uint32_t>(body.bytes.size());
-  body.digest = digest_of(body.bytes);
-  append(body.bytes, extra);
-  clear();
-  return body;
+  for (const ByteView part : extra) append(body.bytes, part);
+  // The header is written again, since any checksum takes the same room.
+  header.extra_checksum = checksum_of(ByteView(body.bytes).subspan(body.core_size));
+  Bytes unused;
+  std::ranges::copy(Writer(unused).view_of(header), body.bytes.begin());
 }
 
 CoreReader::CoreReader(ByteView core, bool from_operator, uint8_t format)

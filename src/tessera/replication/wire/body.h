@@ -78,7 +78,10 @@ struct BuiltBody {
   Bytes bytes;  // The core, then the extra.
   uint32_t core_size = 0;
   Digest digest;
+  bool compressed = false;  // If not, the extra is its payloads, end to end.
 };
+
+constexpr bool payload_goes_in_extra(RequestKind kind) { return kind != RequestKind::kKeptPayload; }
 
 // Packs requests into bodies, one body after another.
 class BodyBuilder {
@@ -89,6 +92,10 @@ class BodyBuilder {
   // `new_id` is as in channel::Call.
   void add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
            ByteView payload, bool new_id = false);
+  // The same, but the payload is copied only by `finish`, and must last until then. A body's
+  // requests are all added or all lent.
+  void lend(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
+            ByteView payload, bool new_id);
   // They must be well formed, and each name its own client.
   void add(const Packed& packed);
   [[nodiscard]] size_t size() const { return requests_.size() + extra_.size(); }
@@ -96,15 +103,19 @@ class BodyBuilder {
   [[nodiscard]] Packed packed() const { return {count_, requests_, extra_}; }
   void clear();
   // A `draw` other than 0 follows the requests, where it changes nothing but the digest.
-  BuiltBody finish(uint64_t draw = 0);
+  // The body reuses the memory of `buffer`.
+  BuiltBody finish(uint64_t draw = 0, Bytes buffer = {});
 
  private:
   class Compressor;
+
+  void lay_out(BuiltBody& body, std::span<const ByteView> extra, uint64_t draw) const;
 
   Uid client_;
   uint16_t count_ = 0;
   Bytes requests_;
   Bytes extra_;
+  std::vector<ByteView> lent_;
   std::unique_ptr<Compressor> compressor_;
 };
 

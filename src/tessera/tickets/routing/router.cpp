@@ -152,7 +152,7 @@ void Router::on_end(uint32_t ticket, const channel::Completion& completion) {
   if (!place && !recalled && !as_new) return end(ticket, completion);
 
   open.sent |= completion.sent;
-  channel::Call call = std::move(*completion.call);
+  channel::Call call = *completion.call;
   call.deadline = open.deadline;
   call.new_id |= as_new;
   if (place) learn(open.scope, *place);
