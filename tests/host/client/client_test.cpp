@@ -234,8 +234,14 @@ TEST_F(SilentGroup, CopiesOfAClientKeepTheIdOfACallThatWaitsForItsThread) {
   waitpid(copy, nullptr, 0);
 }
 
+struct IdsOfAProcess : Ids {
+  IdsOfAProcess() : Ids(std::nullopt) {}
+  RequestId next(uint64_t event, Instant now) { return with_draw(event, burst.draw(now)); }
+  Burst burst;
+};
+
 TEST(MadeUpIds, AreKeysUntilTheEventHasAnsweredInAFormatWithStrands) {
-  Ids ids(std::nullopt);
+  IdsOfAProcess ids;
   ids.on_answer(kEvent, wire::kStrandFormat - 1);
   ids.on_answer(kEvent + 1, wire::kStrandFormat);
   const RequestId key = ids.next(kEvent, {});
@@ -246,11 +252,11 @@ TEST(MadeUpIds, AreKeysUntilTheEventHasAnsweredInAFormatWithStrands) {
 }
 
 TEST(MadeUpIds, OfCopiesDifferInTheirDrawsAndSoonInTheirStrands) {
-  Ids ids(std::nullopt);
+  IdsOfAProcess ids;
   ids.on_answer(kEvent, wire::kStrandFormat);
   const Uid strand = wire::strand_of(ids.next(kEvent, {}));
-  ids.end_burst();
-  Ids copy = ids;
+  ids.burst.end();
+  IdsOfAProcess copy = ids;
   for (uint32_t counter = 2; counter <= wire::kStrandLength; ++counter) {
     const RequestId id = ids.next(kEvent, {});
     ASSERT_EQ(std::pair(wire::strand_of(id), id.counter), std::pair(strand, uint64_t{counter}));

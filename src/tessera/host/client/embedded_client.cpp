@@ -29,6 +29,9 @@ constexpr size_t kClosingGrowth = 65'536;
 // Nor would it let the caller's loop sleep, while its request cannot be sent.
 constexpr Duration kRetryPause = 10ms;
 
+// A thread that serves many clients draws once for them all.
+thread_local constinit Burst this_threads_burst;
+
 // The allocator would touch a buffer as it frees it and as it hands it out, and miss the cache.
 class CommandBuffers {
  public:
@@ -214,9 +217,10 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
   if (!fresh && std::holds_alternative<api::AddSeats>(request.command)) [[unlikely]]
     done = with_older_addition(*this, request, std::move(done));
   const Instant now = net::now();
+  const uint64_t draw = this_threads_burst.draw(now);
   bool harmless = fresh;
   if (fresh && kind != RequestKind::kRead) {
-    id = request.id ? *request.id : parts.ids.next(request.event, now);
+    id = request.id ? *request.id : parts.ids.with_draw(request.event, draw);
     harmless = parts.archived.contains(request.event);
   }
 
@@ -231,7 +235,7 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
                      .deadline = now + std::clamp(request.timeout, Duration::zero(), kNever - now),
                      .new_id = fresh,
                      .abandoned = std::move(request.abandoned),
-                     .draw = parts.ids.draw(now)};
+                     .draw = draw};
   parts.routes.router().submit(slot, std::move(call), now);
   return id;
 }
@@ -302,7 +306,7 @@ Instant EmbeddedClient::poll(bool readable) {
   const Instant next = std::min({routes_due, parts_->survey.due(), parts_->pacing.due()});
   // If it ends any, `next` has passed, so what their callbacks submit is sent at once.
   if (parts_->pacing.due() != kNever) parts_->pacing.expire(net::now());
-  parts_->ids.end_burst();
+  this_threads_burst.end();
   if (parts_->refused.empty()) return next;
   const bool in_vain = retried && std::ranges::all_of(parts_->refused, [](const auto& refusal) {
                          return refusal.second.outcome == Outcome::kUnknown;

@@ -11,7 +11,7 @@ constexpr Duration kLongestBurst = 20us;
 
 }  // namespace
 
-uint64_t Ids::draw(Instant now) {
+uint64_t Burst::draw(Instant now) {
   if (now > drawn_ + kLongestBurst) {
     draw_ = os::draw();
     drawn_ = now;

@@ -10,19 +10,26 @@
 
 namespace tessera::client {
 
+// Gives the calls that arrive together one number from the kernel.
+class Burst {
+ public:
+  // For a call that has just arrived.
+  uint64_t draw(Instant now);
+  // Later calls may have arrived in a copy of this process, so they need a new draw.
+  void end() { drawn_ = Instant::min(); }
+
+ private:
+  uint64_t draw_ = 0;
+  Instant drawn_ = Instant::min();
+};
+
 // Makes request IDs that no copy of this process makes. See replication/wire/strand.h.
 class Ids {
  public:
   // As Options::uid.
   explicit Ids(std::optional<Uid> given) : given_(given) {}
 
-  // A number from the kernel for a call that has just arrived. The calls of a burst share one.
-  uint64_t draw(Instant now);
-  // Later calls may have arrived in a copy, so they need a new draw.
-  void end_burst() { drawn_ = Instant::min(); }
-
   void prefetch(uint64_t event) const { prefetch_key(events_, event); }
-  RequestId next(uint64_t event, Instant now) { return with_draw(event, draw(now)); }
   RequestId with_draw(uint64_t event, uint64_t drawn);
   // An entry of this format has answered a call to the event. Returns whether that was news.
   bool on_answer(uint64_t event, uint8_t format);
@@ -36,8 +43,6 @@ class Ids {
 
   std::optional<Uid> given_;
   absl::flat_hash_map<uint64_t, Event> events_;
-  uint64_t draw_ = 0;
-  Instant drawn_ = Instant::min();
 };
 
 // The same for any threads. No poll ends their bursts, so each call has a draw of its own.
