@@ -50,7 +50,8 @@ Reply judge(const channel::Completion& completion, RequestId id, bool fresh, boo
     reply.stamp = completion.stamp;
     reply.encoded = completion.result;
     reply.stages = completion.stages;
-    reply.result = decode<api::Result>(completion.result);
+    Reader reader(completion.result);
+    if (!reader.get(reply.result.emplace()) || !reader.done()) reply.result.reset();
     if (reply.is(api::Status::kOk)) {
       reply.outcome = Outcome::kDone;
     } else if (fresh && reply.is(api::Status::kIdReused)) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "tessera/host/net/socket.h"
+
 namespace tessera::net {
 namespace {
 
@@ -31,10 +33,11 @@ constexpr size_t kMaxPaths = 65536;
 }  // namespace
 
 Paths::Path& Paths::find(Address to) {
-  const std::pair key(to.ip, to.port);
+  const uint64_t key = key_of(to);
   if (const auto known = paths_.find(key); known != paths_.end()) return known->second;
   if (paths_.size() >= kMaxPaths)
-    absl::erase_if(paths_, [](const auto& entry) { return entry.first.second != 0; });
+    absl::erase_if(paths_,
+                   [](const auto& entry) { return static_cast<uint16_t>(entry.first) != 0; });
   if (hosts_.size() >= kMaxPaths) hosts_.clear();
   const Host host = hosts_[to.ip];
   Path& path = paths_[key] = {.route = host.route, .limit = host.limit};
@@ -50,7 +53,7 @@ void Paths::set_limit(uint32_t ip, Path& path, uint32_t bytes) {
 
 void Paths::on_refused(Address to) {
   for (const uint16_t port : {uint16_t{0}, to.port}) {
-    if (const auto known = paths_.find(std::pair(to.ip, port)); known != paths_.end())
+    if (const auto known = paths_.find(key_of({to.ip, port})); known != paths_.end())
       read_route(to.ip, known->second);
   }
 }
@@ -116,7 +119,7 @@ void Paths::send_round(uint32_t ip, Path& path, Instant now, SendProbe send) {
 }
 
 void Paths::on_echo(const PathProbe& echo, Instant now, SendProbe send) {
-  const auto found = paths_.find(std::pair(echo.ip, static_cast<uint16_t>(echo.check)));
+  const auto found = paths_.find(key_of({echo.ip, static_cast<uint16_t>(echo.check)}));
   if (found == paths_.end()) return;
   Path& path = found->second;
   Check& check = path.check;

@@ -83,7 +83,7 @@ class Paths {
   static void send_round(uint32_t ip, Path& path, Instant now, SendProbe send);
 
   RouteBytes route_bytes_;
-  absl::flat_hash_map<std::pair<uint32_t, uint16_t>, Path> paths_;
+  absl::flat_hash_map<uint64_t, Path> paths_;
   absl::flat_hash_map<uint32_t, Host> hosts_;
   uint64_t last_check_;
   std::minstd_rand random_;

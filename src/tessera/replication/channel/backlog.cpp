@@ -19,7 +19,7 @@ constexpr int kWaitPerExcuse = 3;
 
 }  // namespace
 
-void Backlog::push(OpenCall call, Instant now) {
+void Backlog::push(OpenCall&& call, Instant now) {
   call.queued = now;
   if (bytes_ > (call.urgent ? 2 : 1) * kMaxBytes) return shed_.push_back(std::move(call));
   bytes_ += call.bytes();
@@ -106,7 +106,7 @@ Instant Backlog::end_due(Instant now, Ending ending) {
   std::vector<OpenCall> due;
   Instant earliest = kNever;
   for (auto* queue : {&returned_, &urgent_, &ordinary_}) {
-    std::erase_if(*queue, [&](OpenCall& call) {
+    const auto kept = std::remove_if(queue->begin(), queue->end(), [&](OpenCall& call) {
       if (call.deadline > now) {
         earliest = std::min(earliest, call.deadline);
         return false;
@@ -116,6 +116,7 @@ Instant Backlog::end_due(Instant now, Ending ending) {
       due.push_back(std::move(call));
       return true;
     });
+    queue->erase(kept, queue->end());
   }
   if (!due.empty()) on_timeout(now);
   for (OpenCall& call : due) call.end(ending);

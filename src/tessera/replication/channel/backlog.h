@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <boost/container/deque.hpp>
 #include <optional>
 #include <utility>
 
@@ -28,7 +28,7 @@ struct OpenCall : Call {
 // The calls that wait for credit, urgent ones first.
 class Backlog {
  public:
-  void push(OpenCall call, Instant now);
+  void push(OpenCall&& call, Instant now);
   // For a call whose body will get no answer. It goes before all that have not been sent, and
   // after those that were put back earlier.
   void put_back(OpenCall call);
@@ -67,6 +67,11 @@ class Backlog {
   Instant end_due(Instant now, Ending ending);
 
  private:
+  // A std::deque would allocate for every second call.
+  using Queue =
+      boost::container::deque<OpenCall, void,
+                              boost::container::deque_options_t<boost::container::block_size<16>>>;
+
   static auto& first_queue(auto& self) {
     return !self.returned_.empty() ? self.returned_
            : !self.urgent_.empty() ? self.urgent_
@@ -74,9 +79,9 @@ class Backlog {
   }
   [[nodiscard]] Duration longest_wait(Duration limit, Instant now) const;
 
-  std::deque<OpenCall> returned_;
-  std::deque<OpenCall> urgent_;
-  std::deque<OpenCall> ordinary_;
+  Queue returned_;
+  Queue urgent_;
+  Queue ordinary_;
   std::vector<OpenCall> shed_;
   size_t bytes_ = 0;
   uint64_t shed_count_ = 0;

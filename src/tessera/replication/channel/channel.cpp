@@ -190,7 +190,7 @@ Channel::Channel(const Identity& identity, const Settings& settings, size_t repl
 
 Channel::~Channel() = default;
 
-void Channel::submit(Call call, Instant now) {
+void Channel::submit(Call&& call, Instant now) {
   parts_->next_deadline = std::min(parts_->next_deadline, call.deadline);
   parts_->backlog.push({std::move(call)}, now);
 }

@@ -24,7 +24,7 @@ class Channel {
           Network& network);
   ~Channel();
 
-  void submit(Call call, Instant now);
+  void submit(Call&& call, Instant now);
   void on_datagram(const Datagram& datagram, Instant now);
   // Sends what is due. Returns when to poll again if nothing happens, or kNever when idle.
   Instant poll(Instant now);

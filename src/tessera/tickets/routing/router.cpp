@@ -68,7 +68,7 @@ bool Router::can_reach(api::EventId scope) {
          (!api::is_group_scope(scope) && channels_.is_retired(birthplace));
 }
 
-void Router::submit(uint32_t ticket, channel::Call call, Instant now) {
+void Router::submit(uint32_t ticket, channel::Call&& call, Instant now) {
   now_ = now;
   if (ticket + kTicketsAhead >= open_.size()) open_.resize(ticket + kTicketsAhead + 1);
   prefetch(&open_[ticket + kTicketsAhead]);
@@ -76,7 +76,7 @@ void Router::submit(uint32_t ticket, channel::Call call, Instant now) {
   dispatch(ticket, std::move(call));
 }
 
-void Router::dispatch(uint32_t ticket, channel::Call call) {
+void Router::dispatch(uint32_t ticket, channel::Call&& call) {
   stirred_ = true;
   Open& open = open_[ticket];
   const api::Elsewhere home = home_of(open.scope);

@@ -51,7 +51,7 @@ class Router {
   // itself once group 0 says that there is no such group. A group's own scope must be in reach.
   bool can_reach(api::EventId scope);
   // `ticket` is a small number that no open call has. The call's `done` is not used.
-  void submit(uint32_t ticket, channel::Call call, Instant now);
+  void submit(uint32_t ticket, channel::Call&& call, Instant now);
   void on_datagram(GroupId group, const Datagram& datagram, Instant now);
   // Returns when to poll again if nothing happens, or kNever when idle.
   Instant poll(Instant now);
@@ -89,7 +89,7 @@ class Router {
   [[nodiscard]] api::Elsewhere home_of(api::EventId scope) const;
   // The group that answers for it: itself, or its heir. Null if there is no way to it.
   Group* reach(GroupId& group);
-  void dispatch(uint32_t ticket, channel::Call call);
+  void dispatch(uint32_t ticket, channel::Call&& call);
   void park(uint32_t ticket, channel::Call call);
   // For a call that its event's own group cannot decide yet. The event's other calls go on.
   void put_off(uint32_t ticket, channel::Call call);

@@ -42,10 +42,7 @@ void Flights::fetch(FlightId id) const {
 }
 
 Flights::FlightId Flights::open(const Request& request, Instant intended, bool settling) {
-  if (free_.empty()) {
-    free_.push_back(flights_.size());
-    flights_.emplace_back();
-  }
+  if (free_.empty()) free_.push_back(flights_.add());
   const FlightId id = free_.back();
   free_.pop_back();
   if (!free_.empty()) fetch(free_.back());
@@ -188,12 +185,11 @@ void Flights::on_reply(FlightId id, Instant sent, const client::Reply& reply) {
   const Request& request = flight.request;
   fetch(flight.successor);
   flight.last_ended = now_or_later();
-  command_.clear();
-  Writer(command_).put(request.command());
+  Writer writer(command_);
   record_reply(links_.recorder,
                {.event = request.event,
                 .write = request.writes(),
-                .command = command_,
+                .command = writer.view_of(request.command()),
                 .payload = flight.payload,
                 .sent = sent,
                 .ended = flight.last_ended,

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/container/deque.hpp>
-
 #include "tessera/tools/bench/buyers.h"
 #include "tessera/tools/bench/plan.h"
 #include "tessera/tools/bench/tally.h"
@@ -59,7 +57,20 @@ class Flights {
     bool in_doubt = false;
     bool only_try = false;  // As in check::Call.
   };
-  using LargeBlocks = boost::container::deque_options_t<boost::container::block_size<512>>;
+  // It never moves its flights. A deque's indexing takes several times as long.
+  class Table {
+   public:
+    Flight& operator[](FlightId id) const { return blocks_[id / kBlock][id % kBlock]; }
+    FlightId add() {
+      if (size_ % kBlock == 0) blocks_.push_back(std::make_unique<Flight[]>(kBlock));
+      return size_++;
+    }
+
+   private:
+    static constexpr FlightId kBlock = 512;
+    std::vector<std::unique_ptr<Flight[]>> blocks_;
+    FlightId size_ = 0;
+  };
   struct Queued {
     FlightId flight;
     Instant time;  // When a timer is due, or when a backlog took the flight.
@@ -83,8 +94,8 @@ class Flights {
   Links links_;
   workload::Random random_;
   Instant start_;
-  // All of these are bounded by the rate times the timeout. A deque never moves its flights.
-  boost::container::deque<Flight, void, LargeBlocks> flights_;
+  // All of these are bounded by the rate times the timeout.
+  Table flights_;
   std::vector<FlightId> free_;
   std::deque<Queued> retry_timers_;
   std::vector<std::deque<Queued>> backlogs_;  // By client, with client_max_in_flight.

@@ -41,7 +41,7 @@ class HttpTier final : public WebTier {
     }
   }
 
-  RequestId submit(uint16_t client, client::Request request, client::Callback done) override {
+  RequestId submit(uint16_t client, client::Request&& request, client::Callback&& done) override {
     const bool write = api::kind_of(request.command) != RequestKind::kRead;
     const bool fresh = write && !request.id;
     if (fresh) request.id = {uid_, ++last_counters_[request.event]};

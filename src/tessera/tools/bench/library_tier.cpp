@@ -18,7 +18,7 @@ class LibraryTier final : public WebTier {
     return members_[client].client->open_calls();
   }
 
-  RequestId submit(uint16_t client, client::Request request, client::Callback done) override {
+  RequestId submit(uint16_t client, client::Request&& request, client::Callback&& done) override {
     members_[client].due = Instant{};
     return members_[client].client->submit(std::move(request), std::move(done));
   }

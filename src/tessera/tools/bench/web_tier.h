@@ -26,7 +26,7 @@ class WebTier {
 
   // Gets ready for a load that starts at full speed. Throws std::runtime_error.
   virtual void prepare() {}
-  virtual RequestId submit(uint16_t client, client::Request request, client::Callback done) = 0;
+  virtual RequestId submit(uint16_t client, client::Request&& request, client::Callback&& done) = 0;
   // Callbacks run within these three. The first does what there is to do.
   virtual void poll(Instant now) = 0;
   // Sleeps until `until`, or until there is something to do.
