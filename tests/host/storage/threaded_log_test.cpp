@@ -68,6 +68,26 @@ INSTANTIATE_TEST_SUITE_P(Writes, OnRealDisk,
                          testing::Values(RealDisk::Writes::kDirect,
                                          RealDisk::Writes::kHeldUntilSync));
 
+// The smallest goes along with the mark, and the largest has a frame to itself.
+TEST_P(OnRealDisk, WritesTheTailsThatItHoldsAndThenLetsGoOfThem) {
+  Records written;
+  std::vector<std::weak_ptr<const uint8_t[]>> tails;
+  for (const size_t size : {size_t{20}, 50 * kKiB, size_t{300}, 700 * kKiB, 2 * kMiB}) {
+    const Record& record = written.emplace_back(entry(written.size() + 1, size));
+    const ByteView head = bytes_of(record.text).first(10);
+    const auto tail = std::make_shared<uint8_t[]>(size - head.size());
+    std::ranges::copy(bytes_of(record.text).subspan(head.size()), tail.get());
+    tails.emplace_back(tail);
+    const WriteId write =
+        log_->append(record.kind, record.index, {&head, 1}, {tail, size - head.size()});
+    if (size == 20 || size == 2 * kMiB) {
+      ASSERT_TRUE(await(write));
+    }
+  }
+  for (const auto& tail : tails) EXPECT_TRUE(tail.expired());
+  EXPECT_EQ(start(), written);
+}
+
 TEST_P(OnRealDisk, StopsOnceAnOlderSegmentIsDeleted) {
   uint64_t index = 1;
   for (; index <= 3; ++index) ASSERT_TRUE(await(append(*log_, entry(index, 600 * kKiB))));

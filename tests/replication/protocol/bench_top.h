@@ -95,8 +95,8 @@ class BenchTop : public testing::Test, Observer, Network, Directory, public Log 
   std::string name_of(ReplicaId id) override { return std::to_string(id); }
   Address resolve(const std::string& name) override { return address_of(std::stoi(name)); }
 
-  WriteId append(RecordKind /*kind*/, Index /*index*/,
-                 std::span<const ByteView> /*parts*/) override {
+  WriteId append(RecordKind /*kind*/, Index /*index*/, std::span<const ByteView> /*parts*/,
+                 SharedBytes /*tail*/) override {
     return ++writes;
   }
   void trim(Index /*through*/) override {}

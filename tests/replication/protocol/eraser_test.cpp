@@ -25,8 +25,8 @@ class ErasingMachine final : public Machine, private Service {
 
 // Its segments still hold a long tail that has been truncated.
 struct TruncatedLog final : Log {
-  WriteId append(RecordKind /*kind*/, Index /*index*/,
-                 std::span<const ByteView> /*parts*/) override {
+  WriteId append(RecordKind /*kind*/, Index /*index*/, std::span<const ByteView> /*parts*/,
+                 SharedBytes /*tail*/) override {
     return 1;
   }
   void trim(Index /*through*/) override {}

@@ -49,7 +49,9 @@ class LoneReplica : public testing::Test, Network, Directory, Log, Machine, Snap
 
  private:
   void send(std::span<const Address>, KeyKind, ByteView, ByteView) override {}
-  WriteId append(RecordKind, Index, std::span<const ByteView>) override { return ++writes; }
+  WriteId append(RecordKind, Index, std::span<const ByteView>, SharedBytes) override {
+    return ++writes;
+  }
   std::string name_of(ReplicaId) override { return {}; }
   Address resolve(const std::string&) override { return {}; }
   void diverged(std::string_view) override {}

@@ -16,10 +16,12 @@ WatchedLog::WatchedLog(std::shared_ptr<storage::LogParts> parts, Scheduler& sche
       writer_(scheduler, process, paces.log),
       marker_(scheduler, process, paces.log) {}
 
-WriteId WatchedLog::append(RecordKind kind, Index index, std::span<const ByteView> parts) {
+WriteId WatchedLog::append(RecordKind kind, Index index, std::span<const ByteView> parts,
+                           SharedBytes tail) {
   Bytes record;
   for (const ByteView part : parts) tessera::append(record, part);
-  const WriteId write = log_.append(kind, index, parts);
+  tessera::append(record, tail.view());
+  const WriteId write = log_.append(kind, index, parts, std::move(tail));
   unsynced_.emplace_back(write, oracle_.logged(life_, kind, index, record));
   scheduler_.trace(2, "r{} write {}: kind {} at {}, term {}, {} bytes", life_.id, write,
                    static_cast<int>(kind), number(index),

@@ -16,7 +16,9 @@ class WatchedLog final : public Log {
   WatchedLog(std::shared_ptr<storage::LogParts> parts, Scheduler& scheduler, Process& process,
              const Paces& paces, Oracle& oracle, Life life, Callbacks callbacks);
 
-  WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) override;
+  using Log::append;
+  WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts,
+                 SharedBytes tail) override;
   void trim(Index through) override;
   void forget_after(Index last) override { log_.forget_after(last); }
   Index wipe() override {

@@ -1,5 +1,7 @@
 #include "tessera/host/storage/log_queue.h"
 
+#include <utility>
+
 #include "tessera/base/check.h"
 #include "tessera/base/codec.h"
 
@@ -22,8 +24,9 @@ LogQueue::LogQueue(const Layout& layout, const FoundLog& found)
   if (segments_.empty()) segments_.push_back({found.end.first_segment});
 }
 
-WriteId LogQueue::append(RecordKind kind, Index index, std::span<const ByteView> parts) {
-  uint64_t size = 0;
+WriteId LogQueue::append(RecordKind kind, Index index, std::span<const ByteView> parts,
+                         SharedBytes tail) {
+  uint64_t size = tail.size;
   for (const ByteView part : parts) size += part.size();
   TESSERA_CHECK(size <= kMaxRecordBytes && kind != kCarriedVote);
   record_header_.clear();
@@ -33,6 +36,11 @@ WriteId LogQueue::append(RecordKind kind, Index index, std::span<const ByteView>
   QueuedFrame& frame = frame_with_room(size);
   put(frame, record_header_);
   for (const ByteView part : parts) put(frame, part);
+  if (tail.size > 0) {
+    TESSERA_CHECK(kind != RecordKind::kVote);  // The queue keeps a copy of that.
+    const size_t offset = std::exchange(frame.size, frame.size + tail.size);
+    frame.gaps.push_back({offset, std::move(tail)});
+  }
   frame.tally = appended_ = {appended_.write + 1, appended_.bytes + size};
   segments_.back().highest = std::max(segments_.back().highest, index);
 

@@ -14,9 +14,15 @@ struct Tally {
   uint64_t bytes = 0;
 };
 
-// Records behind room for the headers, which the writer fills in.
+// Records behind room for the headers. The writer fills those in, and the gaps.
 struct QueuedFrame {
+  struct Gap {
+    size_t offset = 0;
+    SharedBytes bytes;
+  };
+
   AlignedBuffer buffer;
+  std::vector<Gap> gaps;
   size_t size = kFrameOverheadBytes;
   size_t max_size = 0;
   SegmentNumber segment = 0;
@@ -32,7 +38,7 @@ class LogQueue {
 
   LogQueue(const Layout& layout, const FoundLog& found);
 
-  WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts);
+  WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts, SharedBytes tail);
   void trim(Index through);
   Index wipe();
   void forget_after(Index last);

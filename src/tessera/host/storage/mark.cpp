@@ -50,7 +50,7 @@ void Mark::write_slot(File& file, size_t block_bytes, const Slot& slot, ByteView
   std::ranges::fill(buffer.span(), 0);
   std::ranges::copy(contents, buffer.span().begin() + sizeof(Envelope));
   wrap_in_place(Magic::kMark, buffer.span(), sizeof(Envelope) + contents.size(), block_bytes);
-  std::ranges::copy(carried, buffer.span().begin() + kSlotBytes);
+  std::copy(carried.begin(), carried.end(), buffer.span().begin() + kSlotBytes);
   file.write(offset_of(slot.count, block_bytes), buffer.span());
 }
 

@@ -127,6 +127,8 @@ void SegmentWriter::make_up_files() {
 }
 
 std::pair<ByteView, Progress> SegmentWriter::wrap(QueuedFrame& frame) const {
+  for (const auto& [offset, bytes] : std::exchange(frame.gaps, {}))
+    std::memcpy(&frame.buffer.span()[offset], bytes.data.get(), bytes.size);
   const FrameHeader header{.life = life_,
                            .previous = written_.end.checksum,
                            .salt = salt_,

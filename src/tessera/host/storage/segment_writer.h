@@ -83,7 +83,7 @@ class SegmentWriter {
     uint64_t to = 0;
   };
 
-  // Fills in the headers. Returns the blocks to write, and how far they take the log.
+  // Fills in the headers and the gaps. Returns the blocks to write, and how far they take the log.
   std::pair<ByteView, Progress> wrap(QueuedFrame& frame) const;
   void begin_segment(SegmentNumber segment);
   bool has_its_frames(const LiveFile& live);

@@ -6,8 +6,9 @@ namespace tessera::storage {
 
 SteppedLog::SteppedLog(std::shared_ptr<LogParts> parts) : parts_(std::move(parts)) {}
 
-WriteId SteppedLog::append(RecordKind kind, Index index, std::span<const ByteView> parts) {
-  return parts_->queue.append(kind, index, parts);
+WriteId SteppedLog::append(RecordKind kind, Index index, std::span<const ByteView> parts,
+                           SharedBytes tail) {
+  return parts_->queue.append(kind, index, parts, std::move(tail));
 }
 
 void SteppedLog::trim(Index through) { parts_->queue.trim(through); }

@@ -15,7 +15,9 @@ class SteppedLog final : public Log {
  public:
   explicit SteppedLog(std::shared_ptr<LogParts> parts);
 
-  WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) override;
+  using Log::append;
+  WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts,
+                 SharedBytes tail) override;
   void trim(Index through) override;
   Index wipe() override;
   void forget_after(Index last) override;

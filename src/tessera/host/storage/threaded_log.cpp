@@ -31,9 +31,10 @@ ThreadedLog::~ThreadedLog() {
   marker_.join();
 }
 
-WriteId ThreadedLog::append(RecordKind kind, Index index, std::span<const ByteView> parts) {
+WriteId ThreadedLog::append(RecordKind kind, Index index, std::span<const ByteView> parts,
+                            SharedBytes tail) {
   const std::lock_guard lock(mutex_);
-  return parts_->queue.append(kind, index, parts);
+  return parts_->queue.append(kind, index, parts, std::move(tail));
 }
 
 void ThreadedLog::trim(Index through) {

@@ -36,7 +36,9 @@ class ThreadedLog final : public Log {
   // Waits for the disk calls under way, and drops what is still queued.
   ~ThreadedLog() override;
 
-  WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) override;
+  using Log::append;
+  WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts,
+                 SharedBytes tail) override;
   void trim(Index through) override;
   Index wipe() override;
   void forget_after(Index last) override;

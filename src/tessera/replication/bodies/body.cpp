@@ -3,10 +3,10 @@
 namespace tessera::bodies {
 namespace {
 
-void store(std::unique_ptr<uint8_t[]>& buffer, uint32_t& size, uint32_t full_size, uint32_t offset,
+void store(std::shared_ptr<uint8_t[]>& buffer, uint32_t& size, uint32_t full_size, uint32_t offset,
            ByteView bytes) {
   if (bytes.empty()) return;
-  if (!buffer) buffer = std::make_unique_for_overwrite<uint8_t[]>(size = full_size);
+  if (!buffer) buffer = std::make_shared_for_overwrite<uint8_t[]>(size = full_size);
   std::memcpy(buffer.get() + offset, bytes.data(), bytes.size());
 }
 

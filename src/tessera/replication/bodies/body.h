@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "tessera/replication/ports/log.h"
 #include "tessera/replication/wire/client_messages.h"
 
 namespace tessera::bodies {
@@ -22,6 +23,8 @@ class Content {
   [[nodiscard]] bool has_extra() const { return has_extra_; }
   [[nodiscard]] ByteView core() const { return {core_.get(), core_size_}; }
   [[nodiscard]] ByteView extra() const { return {extra_.get(), extra_size_}; }
+  // Only once it is whole. It outlasts drop_extra.
+  [[nodiscard]] SharedBytes shared_extra() const { return {extra_, extra_size_}; }
   // `range` has arrived, and lies within one part.
   [[nodiscard]] ByteView bytes(const wire::BodyShape& shape, wire::Range range) const;
   [[nodiscard]] const wire::Coverage& coverage() const { return coverage_; }
@@ -31,8 +34,8 @@ class Content {
   [[nodiscard]] bool verify(const wire::BodyShape& shape, std::optional<Digest> digest);
 
   // The sizes are of the buffers: zero until a part's first byte arrives.
-  std::unique_ptr<uint8_t[]> core_;
-  std::unique_ptr<uint8_t[]> extra_;
+  std::shared_ptr<uint8_t[]> core_;
+  std::shared_ptr<uint8_t[]> extra_;
   uint32_t core_size_ = 0;
   uint32_t extra_size_ = 0;
   Checksum extra_checksum_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "tessera/base/bytes.h"
 #include "tessera/base/time.h"
 #include "tessera/replication/wire/ids.h"
@@ -30,15 +32,26 @@ struct LogUsage {
   Duration write_latency{};  // How long the disk has lately taken over a small write.
 };
 
+// Bytes that never change, and that last as long as anybody holds them.
+struct SharedBytes {
+  std::shared_ptr<const uint8_t[]> data;
+  size_t size = 0;
+  [[nodiscard]] ByteView view() const { return {data.get(), size}; }
+};
+
 // The durable log: records only ever go on its end. No call blocks. The host reports progress
 // through Replica::on_synced, once the log and the mark are both synced.
 class Log {
  public:
   virtual ~Log() = default;
 
-  // Copies the parts as one record, of up to 16 MiB. It never refuses: the caller holds back by
-  // usage().
-  virtual WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) = 0;
+  // The parts and then `tail` make one record, of up to 16 MiB. It copies the parts, and leaves the
+  // tail for the writer to copy. It never refuses: the caller holds back by usage().
+  virtual WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts,
+                         SharedBytes tail) = 0;
+  WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) {
+    return append(kind, index, parts, {});
+  }
   // Lets go of the oldest segments, as long as none of their records has an index after `through`.
   virtual void trim(Index through) = 0;
   // Has every record so far overwritten, in the background, once it is trimmed. Later ones begin a

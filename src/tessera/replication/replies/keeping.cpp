@@ -102,8 +102,9 @@ void Keeping::write_arrived(Task& task) {
     if (!body.content.has_extra()) return;
     head_.clear();
     Writer(head_).put(wire::StoredPayload{body.ref.key.id, {body.ref.key.digest.words[0]}});
-    const std::array<ByteView, 2> parts{head_, body.content.extra()};
-    write = disk_.append(RecordKind::kPayload, written.index, parts);
+    const ByteView head = head_;
+    write =
+        disk_.append(RecordKind::kPayload, written.index, {&head, 1}, body.content.shared_extra());
     written.bodies |= bit(i);
     ++context_.counters.payloads_logged;
   });
