@@ -10,6 +10,14 @@
 #include "tessera/host/os/forks.h"
 
 namespace tessera::client {
+namespace {
+
+// With this many calls open, a new one waits for its batch anyway. To wake the client's thread for
+// it would cost more than all the rest of the call, so the thread looks for calls in steps.
+constexpr size_t kBusyCalls = 32;
+constexpr Duration kBusyStep = 250us;
+
+}  // namespace
 
 struct Client::Parts {
   explicit Parts(Options options) : client(std::move(options)) {}
@@ -17,11 +25,18 @@ struct Client::Parts {
   void run() {
     net::sharpen_timers();
     std::array<pollfd, 2> inputs{{{client.fd(), POLLIN}, {mailbox.fd(), POLLIN}}};
+    bool busy = false;
     for (Instant next{}; !stopping;) {
-      mailbox.wait(inputs, next);
-      waiting_calls -= mailbox.run_tasks();
+      if (busy) {
+        net::wait(std::span(inputs).first(1), std::min(next, net::now() + kBusyStep));
+      } else {
+        mailbox.wait(inputs, next);
+      }
+      const size_t taken = mailbox.run_tasks();
+      waiting_calls -= taken;
       waiting_calls.notify_all();
       next = client.poll(inputs[0].revents != 0);
+      busy = taken > 0 && client.open_calls() >= kBusyCalls;
     }
     mailbox.run_tasks();  // Calls that came just before a callback destroyed the client.
     client.close();
