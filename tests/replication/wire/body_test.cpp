@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "tessera/replication/wire/grant.h"
 
 namespace tessera::wire {
@@ -37,6 +39,28 @@ TEST(Body, CompressesAnExtraThatShrinks) {
   EXPECT_LT(body.bytes.size(), 200);
   const CoreReader reader(ByteView(body.bytes).first(body.core_size), false);
   EXPECT_EQ(unpack_extra(reader.header(), ByteView(body.bytes).subspan(body.core_size)), payload);
+}
+
+// Lent payloads are hashed side by side. The sizes cross every edge of SHA-256's padding.
+TEST(Body, IsTheSameWhetherItsPayloadsAreAddedOrLent) {
+  Bytes noise(40 * kKiB);
+  std::ranges::generate(noise, std::minstd_rand());
+  std::vector<size_t> sizes{1000, 32 * kKiB - 1, 32 * kKiB, 32 * kKiB + 1};
+  for (size_t size = 0; size < 200; ++size) sizes.push_back(size);
+  for (const size_t size : sizes) {
+    BodyBuilder adder(kClient);
+    BodyBuilder lender(kClient);
+    const size_t count = size == 1000 ? 600 : 2 + size % 7;
+    for (size_t i = 0; i < count; ++i) {
+      const auto kind = i % 5 == 4 ? RequestKind::kKeptPayload : RequestKind::kWrite;
+      const ByteView payload = ByteView(noise).subspan(i, i % 3 == 2 ? 77 : size);
+      adder.add(kind, 7, {kClient, i}, bytes_of("hold"), payload, i % 2 == 0);
+      lender.lend(kind, 7, {kClient, i}, bytes_of("hold"), payload, i % 2 == 0);
+    }
+    const BuiltBody added = adder.finish(size);
+    const BuiltBody lent = lender.finish(size, Bytes(99, 1));
+    ASSERT_TRUE(lent.bytes == added.bytes && lent.digest == added.digest) << size;
+  }
 }
 
 // XXH3 multiplies the second word of a short input by the first, less its secret.

@@ -11,8 +11,6 @@ constexpr Duration kLongestGap = 50ms;
 // For a client that sends beyond its window. The gap that thousands share would shed its calls.
 constexpr Duration kHeavyGap = 10ms;
 constexpr Duration kDeadlineGrain = 5ms;
-// The processor fetches the rest of a longer payload ahead by itself.
-constexpr size_t kPrefetchedBytes = kKiB;
 
 uint64_t draws_of(const Flight& flight) {
   uint64_t all = 0;
@@ -56,14 +54,8 @@ struct Channel::Parts {
 };
 
 void Channel::Parts::multicast(Flight& flight, uint64_t sequence, wire::Demand demand) {
-  for (const OpenCall& call : flight.calls) {
-    // The calls have left the cache while they waited. The next comes back while this is hashed.
-    if (const OpenCall* next = &call + 1; &call != &flight.calls.back()) {
-      prefetch(next->command.data());
-      prefetch(next->payload.data(), std::min(next->payload.size(), kPrefetchedBytes));
-    }
+  for (const OpenCall& call : flight.calls)
     builder.lend(call.kind, call.scope, call.id, call.command, call.payload, call.new_id);
-  }
   // All of a thread's bodies pass through one buffer, which so stays in the cache.
   Bytes& buffer = per_thread([] { return Bytes(); });
   wire::BuiltBody built = builder.finish(draws_of(flight), std::move(buffer));
@@ -112,6 +104,7 @@ void Channel::Parts::send_body(size_t most_bytes, ReplicaId relay, Instant now) 
        (flight.calls.empty() || flight.charge + next->bytes() <= most_bytes);
        next = backlog.next(now)) {
     OpenCall& call = flight.calls.emplace_back(backlog.pop(now));
+    prefetch(call.command.data());
     flight.charge += call.bytes();
     flight.awaited_until = std::max(flight.awaited_until, call.deadline);
     call.tries += call.tries < UINT8_MAX ? 1 : 0;

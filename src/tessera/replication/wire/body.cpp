@@ -1,10 +1,12 @@
 #include "tessera/replication/wire/body.h"
 
+#include <absl/container/inlined_vector.h>
 #include <zstd.h>
 
 #include <bit>
 #include <tuple>
 
+#include "tessera/base/digests.h"
 #include "tessera/base/per_thread.h"
 
 namespace tessera::wire {
@@ -68,7 +70,9 @@ BodyBuilder::~BodyBuilder() = default;
 void BodyBuilder::add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
                       ByteView payload, bool new_id) {
   lend(kind, scope, id, command, payload, new_id);
-  for (const ByteView lent : lent_) append(extra_, lent);
+  if (lent_.empty()) return;
+  fill_in_digests();
+  append(extra_, payload);
   lent_.clear();
 }
 
@@ -86,7 +90,8 @@ void BodyBuilder::lend(RequestKind kind, uint64_t scope, const RequestId& id, By
   } else if (payload.empty()) {
     out.put(command, payload.size());
   } else {
-    out.put(command, payload.size(), digest_of(payload));
+    out.put(command, payload.size(), Digest{});
+    digest_places_.push_back(requests_.size() - sizeof(Digest));
     if (!new_id) out.put(checksum_of(payload));
     lent_.push_back(payload);
   }
@@ -104,10 +109,21 @@ void BodyBuilder::clear() {
   requests_.clear();
   extra_.clear();
   lent_.clear();
+  digest_places_.clear();
+}
+
+void BodyBuilder::fill_in_digests() {
+  constexpr size_t kUsualCount = 64;
+  absl::InlinedVector<Digest, kUsualCount> digests(lent_.size());
+  digests_of(lent_, digests);
+  for (size_t i = 0; i < digests.size(); ++i)
+    std::memcpy(&requests_[digest_places_[i]], &digests[i], sizeof(Digest));
+  digest_places_.clear();
 }
 
 BuiltBody BodyBuilder::finish(uint64_t draw, Bytes buffer) {
   BuiltBody body{std::move(buffer)};
+  fill_in_digests();
   if (lent_.empty()) lent_.emplace_back(extra_);
   lay_out(body, lent_, draw);
   const ByteView shrunk = compressor_->shrink(ByteView(body.bytes).subspan(body.core_size));

@@ -92,8 +92,8 @@ class BodyBuilder {
   // `new_id` is as in channel::Call.
   void add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
            ByteView payload, bool new_id = false);
-  // The same, but the payload is copied only by `finish`, and must last until then. A body's
-  // requests are all added or all lent.
+  // The same, but the payload is hashed and copied only by `finish`, and must last until then. A
+  // body's requests are all added or all lent.
   void lend(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
             ByteView payload, bool new_id);
   // They must be well formed, and each name its own client.
@@ -109,6 +109,7 @@ class BodyBuilder {
  private:
   class Compressor;
 
+  void fill_in_digests();
   void lay_out(BuiltBody& body, std::span<const ByteView> extra, uint64_t draw) const;
 
   Uid client_;
@@ -116,6 +117,7 @@ class BodyBuilder {
   Bytes requests_;
   Bytes extra_;
   std::vector<ByteView> lent_;
+  std::vector<size_t> digest_places_;  // In `requests_`, for each of those.
   std::unique_ptr<Compressor> compressor_;
 };
 
