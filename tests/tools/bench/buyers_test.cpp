@@ -145,16 +145,16 @@ TEST(Ledger, AnUnknownOutcomeKeepsItsEventFromTheArchive) {
 TEST(DivideLoad, TwoClientsShareAThreadUnlessTheyAreTooBusy) {
   Plan plan{.workload = workload::chaos_workload(
                 std::vector<std::string>{"clients=50", "traffic.client_zipf=0"}),
-            .rate_per_s = 1e6};
+            .rate_per_s = 1.7e6};
   plan.share.count = 25;
   EXPECT_EQ(divide_load(plan, 4).size(), 1);
-  plan.rate_per_s = 2e6;
+  plan.rate_per_s = 3.4e6;
   EXPECT_EQ(divide_load(plan, 4).size(), 2);
 }
 
 TEST(DivideLoad, SharesAndThreadsCoverEveryClientOnce) {
   Plan plan{.workload = workload::chaos_workload(std::vector<std::string>{"clients=50"}),
-            .rate_per_s = 1e6};
+            .rate_per_s = 1.7e6};
   plan.share.count = 3;
   double total = 0;
   size_t clients = 0;
