@@ -1,7 +1,5 @@
 #include "tessera/base/digest.h"
 
-// The newer interface, EVP, allocates and wipes a context for each digest.
-#define OPENSSL_SUPPRESS_DEPRECATED
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
 
@@ -19,9 +17,13 @@ namespace {
 Digest digest_of(ByteView bytes) {
   SHA256_CTX context;
   std::array<uint64_t, 4> words{};
+  // The newer interface, EVP, allocates and wipes a context for each digest.
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
   SHA256_Init(&context);
   SHA256_Update(&context, bytes.data(), bytes.size());
   SHA256_Final(reinterpret_cast<uint8_t*>(words.data()), &context);
+#pragma GCC diagnostic pop
   return {{words[0], words[1], words[2]}};
 }
 
