@@ -54,6 +54,83 @@ TEST_F(Endpoints, EachReceiverGetsItsDatagramsWholeAndInOrder) {
   EXPECT_EQ(sender.sent().bytes, first.received().bytes + second.received().bytes);
 }
 
+class Generations : public Endpoints {
+ protected:
+  Endpoint make(std::vector<KeyKind> accepts, uint64_t generation) {
+    return {keyring_,
+            {.local = {config::kLoopback, 0},
+             .max_datagram_bytes = 1472,
+             .accepts = std::move(accepts),
+             .on_generation = [this, generation](GroupId, Generation later, Address) {
+               heard_.emplace_back(generation, number(later));
+             }}};
+  }
+
+  // Returns what arrives.
+  static std::vector<Bytes> pass(Endpoint& from, Endpoint& to, KeyKind key, const Bytes& message) {
+    const Address address = to.socket().address();
+    const uint64_t before = to.received().datagrams - from.sent().datagrams;
+    from.send(0, {&address, 1}, key, message, {});
+    from.flush();
+    std::vector<Bytes> arrived = take(to, before + from.sent().datagrams);
+    to.flush();
+    return arrived;
+  }
+
+  const std::vector<KeyKind> replicas_{KeyKind::kSale, KeyKind::kReplica};
+  const Bytes request_{1, 2, 3};
+  std::vector<std::pair<uint64_t, uint64_t>> heard_;  // By whom, and what.
+};
+
+TEST_F(Generations, ACallerIsToldOfALaterOneAndNeverGoesBack) {
+  Endpoint caller = make({KeyKind::kSaleReply}, 0);
+  Endpoint old = make(replicas_, 3);
+  Endpoint next = make(replicas_, 5);
+  old.raise_generation(0, Generation{3});
+  next.raise_generation(0, Generation{5});
+  EXPECT_TRUE(pass(caller, next, KeyKind::kSale, request_).empty());
+  EXPECT_TRUE(take(caller, 1).empty());
+  EXPECT_EQ(caller.generation(0), Generation{5});
+  EXPECT_EQ(caller.generation(1), Generation{});
+  EXPECT_EQ(pass(caller, next, KeyKind::kSale, request_), std::vector<Bytes>{request_});
+  EXPECT_EQ(pass(next, caller, KeyKind::kSaleReply, request_), std::vector<Bytes>{request_});
+
+  EXPECT_TRUE(pass(caller, old, KeyKind::kSale, request_).empty());
+  EXPECT_TRUE(pass(old, caller, KeyKind::kSaleReply, request_).empty());
+  EXPECT_EQ(heard_, (decltype(heard_){{0, 5}}));  // A caller's word stops no replica.
+}
+
+TEST_F(Generations, AReplicaLearnsOfALaterOneFromAPeer) {
+  Endpoint old = make(replicas_, 0);
+  Endpoint next = make(replicas_, 5);
+  next.raise_generation(0, Generation{5});
+  EXPECT_TRUE(pass(old, next, KeyKind::kReplica, request_).empty());
+  EXPECT_TRUE(take(old, 1).empty());
+  EXPECT_TRUE(pass(next, old, KeyKind::kReplica, request_).empty());
+  EXPECT_EQ(heard_, (decltype(heard_){{0, 5}, {0, 5}}));
+  EXPECT_EQ(old.generation(0), Generation{});
+}
+
+TEST_F(Generations, OperatorMessagesPassBetweenThemAndOthersStillFitThePath) {
+  Endpoint one = make(replicas_, 5);
+  Endpoint other = make(replicas_, 0);
+  one.raise_generation(0, Generation{5});
+  for (const size_t size : {size_t{10}, size_t{5000}}) {
+    const Bytes message(size, kFirstAdminTag);
+    EXPECT_EQ(pass(one, other, KeyKind::kSale, message), std::vector<Bytes>{message});
+    EXPECT_EQ(pass(other, one, KeyKind::kSale, message), std::vector<Bytes>{message});
+  }
+  other.raise_generation(0, Generation{5});
+  const Address to = other.socket().address();
+  const Bytes largest(one.datagram_bytes({&to, 1}) - kSealBytes, 1);
+  const uint64_t sliced = one.messages_sliced();
+  EXPECT_EQ(pass(one, other, KeyKind::kSale, largest), std::vector<Bytes>{largest});
+  EXPECT_EQ(one.messages_sliced(), sliced);
+  const Bytes larger(largest.size() + 1, 1);
+  EXPECT_EQ(pass(one, other, KeyKind::kSale, larger), std::vector<Bytes>{larger});
+  EXPECT_EQ(one.messages_sliced(), sliced + 1);
+}
+
 TEST_F(Endpoints, WhatTheKernelWillNotSegmentGoesSingly) {
   Endpoint sender = make();
   Endpoint receiver = make();

@@ -45,6 +45,8 @@ class Oracle {
   void checkpointed(Life life, Index index);
   void trimmed(Life life, Index through);
 
+  // It may vote, though no entry that was seen says so.
+  void admit(Life life) { admitted_.insert(life); }
   void sent(Life life, const Packet& packet) const;
   void role_changed(Life life, Role role, Term term);
 

@@ -11,6 +11,7 @@
 #include "sim/cluster/loss_seed.h"
 #include "sim/cluster/move_seed.h"
 #include "sim/harness/hooks.h"
+#include "sim/recovery/recovery_seed.h"
 
 namespace tessera::sim {
 namespace {
@@ -35,6 +36,7 @@ struct Options {
   bool recordings = false;
   bool moves = false;
   bool losses = false;
+  bool recoveries = false;
   Plot plot = Plot::kBustle;
   bool marks = false;
   std::string bug;
@@ -77,7 +79,8 @@ void work(const Options& options, Totals& totals) {
     last_words = fmt::format("seed {}: crashed\n", seed);
     reached_marks().clear();
     const Outcome outcome =
-        options.losses  ? run_loss_seed(seed, options.verbosity)
+        options.losses       ? run_loss_seed(seed, options.verbosity)
+        : options.recoveries ? run_recovery_seed(seed, options.verbosity)
         : options.moves ? run_move_seed(seed, options.verbosity, options.plot, options.from_format)
                         : run_seed(seed, options.verbosity, hardship);
 
@@ -135,6 +138,7 @@ int main(int argc, char** argv) {
       ->needs("--upgrade");
   app.add_flag("--recordings", options.recordings, "Recorded datagrams come again after restarts");
   app.add_flag("--clocks", options.clocks, "All clocks step, and whole groups are out for seconds");
+  app.add_flag("--recoveries", options.recoveries, "Operators recover and move the group");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
   app.add_flag("--losses", options.losses, "Groups lose the ends of their logs, and settle");
   using tessera::sim::Plot;

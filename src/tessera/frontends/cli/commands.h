@@ -14,6 +14,7 @@ void add_cluster_commands(CLI::App& app);
 void add_founding_commands(CLI::App& app);
 void add_serve(CLI::App& app, const admin::Build& build);
 void add_vouch(CLI::App& app);
+void add_recover(CLI::App& app, const admin::Build& build);
 void add_status(CLI::App& app);
 void add_can_stop(CLI::App& app);
 void add_bench_commands(CLI::App& app);

@@ -24,6 +24,7 @@ int main(int argc, char** argv) {
   add_founding_commands(app);
   add_serve(app, this_build());
   add_vouch(app);
+  add_recover(app, this_build());
   add_gateway_command(app);
   add_status(app);
   add_can_stop(app);

@@ -1,5 +1,9 @@
 // tessera serve
+#include "tessera/frontends/cli/serve.h"
+
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "tessera/base/last_words.h"
 #include "tessera/frontends/cli/cluster_flags.h"
@@ -10,6 +14,8 @@
 #include "tessera/host/os/memory.h"
 #include "tessera/host/os/path.h"
 #include "tessera/host/server/server.h"
+#include "tessera/host/storage/identity.h"
+#include "tessera/host/storage/real_disk.h"
 
 namespace tessera::cli {
 namespace {
@@ -93,6 +99,34 @@ void fit_to_memory(Settings& settings) {
 }
 
 }  // namespace
+
+void lend(const ClusterFlags& cluster, const std::string& data, const std::string& marks,
+          const std::string& listen, const admin::Build& build) {
+  storage::RealDisk disk;
+  const std::optional<storage::Identity> identity =
+      storage::read_any_identity(disk, os::plain(data));
+  if (!identity) {
+    throw std::runtime_error(
+        fmt::format("{} is not a replica's data directory: it has no intact identity file", data));
+  }
+  // That user could then read neither the fence nor the identity.
+  struct stat status {};
+  if (geteuid() == 0 && stat(storage::identity_file(data).c_str(), &status) == 0 &&
+      status.st_uid != 0) {
+    throw std::runtime_error(fmt::format(
+        "{0} belongs to user {1}, and must be lent as the replica's user: use sudo -u '#{1}'", data,
+        status.st_uid));
+  }
+  server::Options options = options_from({.cluster = cluster,
+                                          .group = identity->owner.group,
+                                          .replica = identity->owner.replica,
+                                          .data = data,
+                                          .marks = marks,
+                                          .listen = listen,
+                                          .http = "off"});
+  options.build = build;
+  server::lend(options);
+}
 
 void add_serve(CLI::App& app, const admin::Build& build) {
   const auto flags = std::make_shared<ServeFlags>();

@@ -47,16 +47,6 @@ class Client {
     return decoded<typename R::Answer>(exchange(to_all(targets, request), timeout));
   }
 
-  // Sends one target all the requests at once, and answers in their order.
-  template <class R>
-  std::vector<Answered<typename R::Answer>> call_each(Target target, const std::vector<R>& requests,
-                                                      Duration timeout = kDefaultTimeout) {
-    std::vector<Call> calls;
-    calls.reserve(requests.size());
-    for (const R& request : requests) calls.push_back({target, request});
-    return decoded<typename R::Answer>(exchange(calls, timeout));
-  }
-
   // Makes all the calls at once, and answers in their order.
   template <class Answer>
   std::vector<Answered<Answer>> call_named(const std::vector<Call>& calls, Duration timeout) {

@@ -7,6 +7,7 @@
 
 #include "tessera/base/checksum.h"
 #include "tessera/base/heritage.h"
+#include "tessera/replication/recovery/messages.h"
 #include "tessera/replication/replica/replica.h"
 #include "tessera/tickets/api/load.h"
 
@@ -89,6 +90,7 @@ struct Status {
   Sales sales;
   std::vector<KeyStatus> keys;  // In the order of config::kSealingKeys.
   std::string key_problem;      // Why it has not taken a key's file as that now stands.
+  Generation generation{};
 };
 
 struct StateDigest {
@@ -193,6 +195,7 @@ struct OpenedBackup {
 struct OpenBackup {
   using Growable = void;
   using Answer = OpenedBackup;
+  bool log = false;  // Of a recovery's holder: its best log as one file, and not its new state.
 };
 
 struct ReadBackup {
@@ -256,6 +259,6 @@ struct Vouch {
 // A new request goes on the end, and gets a handler in server/operator_handler.h.
 using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults,
                              OpenBackup, ReadBackup, CloseBackup, CheckState, Dismiss, DeleteFiles,
-                             Pledge, NoteBackup, Vouch, Tutor, GetWhereabouts>;
+                             Pledge, NoteBackup, Vouch, Tutor, GetWhereabouts, recovery::Call>;
 
 }  // namespace tessera::admin

@@ -17,7 +17,7 @@ Responder::Responder(ReplicaId id, Run run, Network& network, Handler handler)
 void Responder::on_datagram(const Datagram& datagram, Instant now) {
   if (datagram.key != KeyKind::kOperator) return;
   const std::optional<Ask> ask = unwrap<Ask>(datagram.message);
-  if (!ask || ask->to != id_) return;
+  if (!ask || (ask->to != id_ && ask->to != kNoReplica)) return;
   const CallName name{datagram.run, ask->call};
 
   if (std::holds_alternative<GetStatus>(ask->request) ||

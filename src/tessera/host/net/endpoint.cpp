@@ -26,6 +26,10 @@ KeyKind opposite_of(KeyKind key) {
   return kOpposites[static_cast<size_t>(key)];
 }
 
+bool ignores_generations(ByteView message) {
+  return !message.empty() && message[0] >= kFirstAdminTag;
+}
+
 // Both ports of a replica's peer are on one machine.
 Address path_to(Address to, KeyKind key) { return key == KeyKind::kReplica ? Address{to.ip} : to; }
 
@@ -58,10 +62,22 @@ Endpoint::Endpoint(const Keyring& keyring, const EndpointOptions& options)
       paths_([most = options.max_datagram_bytes](
                  uint32_t ip) { return std::min(most, route_datagram_bytes(ip)); },
              sealer_.run().low),
-      on_stranger_(options.on_stranger) {}
+      on_stranger_(options.on_stranger),
+      on_generation_(options.on_generation),
+      is_caller_(std::ranges::none_of(options.accepts, is_callers)) {}
+
+void Endpoint::raise_generation(GroupId group, Generation later) {
+  if (later > generation(group)) generations_[group] = later;
+}
+
+Generation Endpoint::generation(GroupId group) const {
+  if (generations_.empty()) return {};
+  const auto found = generations_.find(group);
+  return found == generations_.end() ? Generation{} : found->second;
+}
 
 Draft Endpoint::prepare(GroupId group, KeyKind key, Address to, size_t message_bytes) {
-  if (!outbox_.has_room(message_bytes + kSealBytes)) flush();
+  if (!outbox_.has_room(message_bytes + kSealBytes + sizeof(Generation))) flush();
   return {group, key, salting_.applies(group), static_cast<uint32_t>(message_bytes),
           key_use_.secret_for(key, to)};
 }
@@ -85,8 +101,9 @@ void Endpoint::address_to(Address to) {
 void Endpoint::send(GroupId group, std::span<const Address> to, KeyKind key, ByteView head,
                     ByteView tail) {
   if (to.empty() || loss_.lost_for_all()) return;
-  const Draft draft = prepare(group, key, to.front(), head.size() + tail.size());
-  const size_t bytes = draft.message_bytes + kSealBytes;
+  Draft draft = prepare(group, key, to.front(), head.size() + tail.size());
+  if (!ignores_generations(head)) draft.generation = generation(group);
+  const size_t bytes = draft.message_bytes + draft.generation_bytes() + kSealBytes;
   const bool large = bytes > Paths::kFloorBytes;
   absl::InlinedVector<Address, kMaxReplicas> narrow;
   bool composed = false;
@@ -162,7 +179,7 @@ size_t Endpoint::datagram_bytes(std::span<const Address> to, KeyKind key) {
   for (const Address receiver : to) {
     if (receiver != Address{}) bytes = std::min(bytes, paths_.limit(path_to(receiver, key)));
   }
-  return bytes;
+  return bytes - (generations_.empty() ? 0 : sizeof(Generation));
 }
 
 bool Endpoint::receive(size_t max_reads, Handler handle) {
@@ -185,9 +202,34 @@ bool Endpoint::receive(size_t max_reads, Handler handle) {
     if (!message.empty() && message[0] >= kSliceTag) {
       on_own_message(*opened, handle);
     } else {
-      handle(opened->group, opened->datagram);
+      deliver(*opened, opened->datagram, handle);
     }
   });
+}
+
+// A message of no bytes only tells its sender's generation.
+void Endpoint::deliver(const Opened& opened, const Datagram& datagram, Handler handle) {
+  const Generation own = generation(opened.group);
+  const bool is_notice = datagram.message.empty() && opened.generation != Generation{};
+  if (opened.generation == own || ignores_generations(datagram.message)) [[likely]] {
+    if (!is_notice) handle(opened.group, datagram);
+    return;
+  }
+  if (opened.generation < own) {
+    ++received_.rejected;
+    if (is_caller_ || is_notice) return;
+    Draft notice = prepare(opened.group, opposite_of(datagram.key), datagram.from, 0);
+    notice.secret = opened.secret;
+    notice.generation = own;
+    compose(notice, {}, {});
+    return outbox_.address_to(datagram.from);
+  }
+  // A caller's key must not be enough to stop a replica.
+  if (!is_caller_ && datagram.key != KeyKind::kReplica) return;
+  if (is_caller_) raise_generation(opened.group, opened.generation);
+  if (on_generation_)
+    on_generation_(opened.group, opened.generation, is_notice ? Address{} : datagram.from);
+  if (is_caller_ && !is_notice) handle(opened.group, datagram);
 }
 
 void Endpoint::on_own_message(const Opened& opened, Handler handle) {
@@ -201,7 +243,7 @@ void Endpoint::on_own_message(const Opened& opened, Handler handle) {
   if (tag == kSliceTag && reader.get(slice)) {
     if (const auto whole = joiner_.add(datagram.run, datagram.key, opened.salt.value_or(0), slice,
                                        reader.rest())) {
-      handle(group, {datagram.from, datagram.key, datagram.run, *whole, datagram.waited});
+      deliver(opened, {datagram.from, datagram.key, datagram.run, *whole, datagram.waited}, handle);
     }
   } else if (tag == kProbeTag && reader.get(probe)) {
     answer(group, datagram, encode(kEchoTag, probe), opened.secret);

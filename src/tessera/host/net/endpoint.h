@@ -37,6 +37,9 @@ struct EndpointOptions {
   std::optional<GroupId> only_group;
   Loss loss;                                         // Of what it sends.
   std::function<void(const Stranger&)> on_stranger;  // For each of its datagrams.
+  // A replica of a later generation than this endpoint's has been heard. A caller's endpoint has
+  // raised its own by then. `from` is that replica's first port, or zero if that is not known.
+  std::function<void(GroupId, Generation, Address from)> on_generation;
 };
 
 // A socket that carries sealed messages over paths of any MTU, for one thread.
@@ -52,6 +55,10 @@ class Endpoint {
   void flush();
   // For a replica, once its group has switched to a format whose releases all open salted seals.
   void start_salting(GroupId group) { salting_.start(group); }
+  // From now on it hears only that generation of the group, or for a caller also later ones. It
+  // tells the senders of earlier ones. Operator messages pass between all generations.
+  void raise_generation(GroupId group, Generation generation);
+  [[nodiscard]] Generation generation(GroupId group) const;
   // Sends what is queued, and goes on as a new sender.
   void start_new_run();
   // Sends what is queued, and goes on with these. It does nothing if it has them already.
@@ -62,7 +69,7 @@ class Endpoint {
   // The largest datagram that reaches all of these whole, as far as is known. It ignores zeros.
   size_t datagram_bytes(std::span<const Address> to, KeyKind key = KeyKind::kSale);
   // Grows whenever that may have changed.
-  [[nodiscard]] uint64_t path_changes() const { return paths_.changes(); }
+  [[nodiscard]] uint64_t path_changes() const { return paths_.changes() + generations_.size(); }
 
   [[nodiscard]] Run run() const { return sealer_.run(); }
   [[nodiscard]] const config::Keys& keys() const { return keys_; }
@@ -82,6 +89,7 @@ class Endpoint {
   void address_to(Address to);
   void send_slices(Draft draft, std::span<const Address> to, ByteView head, ByteView tail);
   void send_probe(GroupId group, Address to, KeyKind key, const PathProbe& probe);
+  void deliver(const Opened& opened, const Datagram& datagram, Handler handle);
   void on_own_message(const Opened& opened, Handler handle);
   void on_stranger(const Opened& opened);
 
@@ -100,6 +108,9 @@ class Endpoint {
   uint64_t messages_sliced_ = 0;
   Received received_;
   std::function<void(const Stranger&)> on_stranger_;
+  std::function<void(GroupId, Generation, Address)> on_generation_;
+  absl::flat_hash_map<GroupId, Generation> generations_;  // Those above 0.
+  bool is_caller_;
   Instant notice_due_;
 };
 

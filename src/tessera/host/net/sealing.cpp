@@ -24,6 +24,9 @@ struct [[gnu::packed]] Header {
   uint64_t counter;  // A salted datagram has the salt here, and the counter after the message.
 };
 
+// In the version: a generation follows the message. Earlier releases see another version.
+constexpr uint8_t kWithGeneration = 64;
+
 constexpr size_t kTagBytes = Cipher::kTagBytes;
 static_assert(sizeof(Header) + sizeof(uint64_t) + kTagBytes == kSealBytes);
 
@@ -124,19 +127,25 @@ void Sealer::seal(std::span<const Draft> drafts, std::span<uint8_t> datagrams) {
 
 void Sealer::seal_one(const Draft& draft, uint64_t draw, std::span<uint8_t> datagram) {
   const bool leaps = !draft.salted && is_callers(draft.kind);
-  const auto [place, is_new] = streams_.try_emplace({draft.group, draft.kind, draft.salted});
+  const uint8_t version = version_ | (draft.generation_bytes() > 0 ? kWithGeneration : 0);
+  const auto [place, is_new] =
+      streams_.try_emplace({draft.group, draft.kind, draft.salted, version});
   Stream& stream = place->second;
   if (is_new) stream.counter = leaps ? unsalted::kCallersFirstCounter : first_counter_;
   if (leaps && std::exchange(stream.leapt_by, draw) != draw) [[unlikely]] {
     stream.counter = unsalted::leap(stream.counter, draw);
   }
-  const Header header{version_,  draft.salted, draft.kind,      draft.group,
+  const Header header{version,   draft.salted, draft.kind,      draft.group,
                       run_.high, run_.low,     stream.counter++};
   const uint64_t epoch = header.counter >> kEpochBits;
   if (std::exchange(stream.epoch, epoch) != epoch) stream.ciphers = {};
   std::optional<Cipher>& cipher = stream.ciphers[static_cast<size_t>(draft.secret)];
   if (!cipher) cipher = derive_cipher(secrets_, draft.secret, header);
   std::memcpy(datagram.data(), &header, sizeof header);
+  if (draft.generation_bytes() > 0) {
+    std::memcpy(&datagram[sizeof header + draft.message_bytes], &draft.generation,
+                sizeof draft.generation);
+  }
   if (draft.salted) {
     std::copy_n(salt_in(datagram), sizeof header.counter, counter_in(datagram));
     std::memcpy(salt_in(datagram), &draw, sizeof draw);
@@ -208,6 +217,13 @@ bool Opener::open_into(Opened& opened, std::span<uint8_t> sealed) {
   opened.datagram.run = run;
   opened.datagram.message = parts.message;
   opened.version = header.version;
+  if (header.version == (kWireVersion | kWithGeneration)) {
+    if (parts.message.size() < sizeof(Generation)) return false;
+    opened.version = kWireVersion;
+    opened.datagram.message = parts.message.first(parts.message.size() - sizeof(Generation));
+    std::memcpy(&opened.generation, parts.message.last<sizeof(Generation)>().data(),
+                sizeof(Generation));
+  }
   opened.from_retired_caller =
       is_callers(kind) && !header.salted && header.counter < unsalted::kCallersFirstCounter;
   return true;

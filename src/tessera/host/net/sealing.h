@@ -9,6 +9,7 @@
 #include "tessera/host/config/keys.h"
 #include "tessera/host/net/cipher.h"
 #include "tessera/replication/ports/network.h"
+#include "tessera/replication/wire/generation.h"
 #include "tessera/replication/wire/limits.h"
 
 namespace tessera::net {
@@ -56,9 +57,13 @@ struct Draft {
   bool salted = true;
   uint32_t message_bytes = 0;
   Which secret = Which::kInUse;
+  Generation generation{};  // Above 0, it is sealed behind the message.
 
+  [[nodiscard]] size_t generation_bytes() const {
+    return generation == Generation{} ? 0 : sizeof generation;
+  }
   [[nodiscard]] size_t size() const {
-    return message_bytes + kSealBytes - (salted ? 0 : sizeof(uint64_t));
+    return message_bytes + generation_bytes() + kSealBytes - (salted ? 0 : sizeof(uint64_t));
   }
   // Puts the message's two parts in their place in the datagram.
   static void write(ByteView head, ByteView tail, std::span<uint8_t> datagram);
@@ -94,7 +99,7 @@ class Sealer {
   Run run_;
   uint64_t first_counter_;
   uint8_t version_;
-  absl::flat_hash_map<std::tuple<GroupId, KeyKind, bool>, Stream> streams_;
+  absl::flat_hash_map<std::tuple<GroupId, KeyKind, bool, uint8_t>, Stream> streams_;
 };
 
 struct Opened {
@@ -104,6 +109,7 @@ struct Opened {
   std::optional<uint64_t> salt;
   bool from_retired_caller = false;  // A program of release 0.2.0.
   Which secret = Which::kInUse;
+  Generation generation{};
 };
 
 class Opener {

@@ -3,8 +3,7 @@
 namespace tessera::server {
 
 void BackupSource::open(Instant now, const Respond<admin::OpenedBackup>& respond) {
-  if (backups_.size() >= kMaxOpenBackups)
-    return respond({.error = "too many backups are under way"});
+  if (backups_.size() >= most_open_) return respond({.error = "too many backups are under way"});
   // The top bit keeps it apart from the snapshots that replication opens, which count from 1.
   const uint64_t id = config::random_uid().low | uint64_t{1} << 63;
   backups_[id].last_used = now;

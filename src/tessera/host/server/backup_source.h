@@ -18,13 +18,28 @@ class BackupSource {
   // One that nobody reads for this long is closed: its operator has gone.
   static constexpr Duration kIdleLimit = 30s;
 
+  // As in Snapshots.
+  struct Files {
+    std::function<void(uint64_t id, std::function<void(Snapshot)> opened)> open;
+    std::function<void(uint64_t id, std::string file, uint64_t offset, uint32_t size,
+                       std::function<void(Bytes)> done)>
+        read;
+    std::function<void(uint64_t id)> close;
+  };
+
+  BackupSource(Files files, const Heritage& heritage, size_t most_open)
+      : snapshots_(std::move(files)), heritage_(heritage), most_open_(most_open) {}
   BackupSource(Snapshots& snapshots, const Heritage& heritage)
-      : snapshots_(snapshots), heritage_(heritage) {}
+      : BackupSource({std::bind_front(&Snapshots::open, &snapshots),
+                      std::bind_front(&Snapshots::read, &snapshots),
+                      std::bind_front(&Snapshots::close, &snapshots)},
+                     heritage, kMaxOpenBackups) {}
 
   void open(Instant now, const Respond<admin::OpenedBackup>& respond);
   void read(const admin::ReadBackup& request, Instant now, const Respond<Bytes>& respond);
   void close(uint64_t id);
   void close_idle(Instant now);
+  [[nodiscard]] bool is_open(uint64_t id) const { return backups_.contains(id); }
 
  private:
   struct Backup {
@@ -33,8 +48,9 @@ class BackupSource {
     Bytes listing;
   };
 
-  Snapshots& snapshots_;
+  Files snapshots_;
   Heritage heritage_;
+  size_t most_open_;
   std::map<uint64_t, Backup> backups_;
 };
 

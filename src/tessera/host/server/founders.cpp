@@ -7,7 +7,9 @@
 #include "tessera/host/admin/exchange.h"
 #include "tessera/host/admin/responder.h"
 #include "tessera/host/net/poll.h"
+#include "tessera/host/server/hold.h"
 #include "tessera/host/server/recover.h"
+#include "tessera/replication/recovery/holder.h"
 
 namespace tessera::server {
 namespace {
@@ -110,6 +112,13 @@ class RollCall {
   }
 
   void answer(const admin::Request& request, const admin::Responder::Respond& respond) const {
+    if (const auto* call = std::get_if<recovery::Call>(&request)) {
+      if (auto charter = recovery::stops_replica(*call, {})) throw MustHold(std::move(*charter));
+      return respond({encode(recovery::Holding{.place = options_.replica,
+                                               .incarnation = Incarnation::kFounder,
+                                               .has_set_aside = founding_term_ > Term{},
+                                               .doubt = "it has not run here"})});
+    }
     if (!std::holds_alternative<admin::GetStatus>(request)) {
       return respond({.error = "it is waiting for the group's other founders"});
     }

@@ -6,6 +6,7 @@
 #include "tessera/host/os/generation.h"
 #include "tessera/host/os/priority.h"
 #include "tessera/host/server/checkpoint_record.h"
+#include "tessera/host/server/hold.h"
 #include "tessera/replication/replica/agreement.h"
 
 namespace tessera::server {
@@ -42,6 +43,7 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
                std::move(recovered.recovery), os::since_boot()),
       operator_handler_(host, link_, machine_, replica_, set_aside_) {
   follow_keys();
+  link_.raise_generation(host.directory.lineage().generation);
   link_.set_peers(replica_.report().addresses);
   if (recovered.checkpoint == Index{} && host.directory.incarnation() != Incarnation::kFounder) {
     size_check_.emplace(host.options, mailbox_);
@@ -136,6 +138,7 @@ void Life::serve(bool may_strand) {
       if (machine_.found_damage()) replica_.check_state();
       if (may_strand && stop_by == kNever && replica_.stranded()) throw Stranded();
       publish_status();
+      yield_to_later_generation(host_);
       operator_handler_.tidy(now);
       if (operator_handler_.is_over(now)) return;
       follow_keys();
@@ -188,6 +191,7 @@ Instant Life::turn(bool data_ready, bool control_ready) {
       deliver(datagram);
     });
   }
+  yield_to_later_generation(link_);
   mailbox_.run_tasks();
 
   // Before it applies a successor's claim, or its mover would claim the move back.

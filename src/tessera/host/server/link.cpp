@@ -34,7 +34,10 @@ net::Endpoint Link::open_endpoint(const Options& options, Address local, size_t 
        // Founders ask each other as operators do.
        .accepts = {KeyKind::kSale, KeyKind::kOperator, KeyKind::kReplica, KeyKind::kOperatorReply},
        .only_group = options.group,
-       .on_stranger = std::bind_front(&Link::warn_of, this)}};
+       .on_stranger = std::bind_front(&Link::warn_of, this),
+       .on_generation = [this](GroupId /*group*/, Generation generation, Address from) {
+         if (!later_ || generation > later_->generation) later_ = {generation, from};
+       }}};
 }
 
 Link::Link(const Options& options, Binding binding)
@@ -84,6 +87,11 @@ void Link::start_salting() {
 
 void Link::set_keys(const config::Keys& keys) {
   for (net::Endpoint* endpoint : {&data_, &control_}) endpoint->set_keys(keys);
+}
+
+void Link::raise_generation(Generation generation) {
+  for (net::Endpoint* endpoint : {&data_, &control_})
+    endpoint->raise_generation(group_, generation);
 }
 
 std::vector<admin::KeyStatus> Link::key_statuses() const {

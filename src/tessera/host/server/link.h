@@ -31,6 +31,13 @@ class Link final : public Network {
   // As in net::Endpoint.
   void start_salting();
   void set_keys(const config::Keys& keys);
+  void raise_generation(Generation generation);
+  // The latest generation that a peer has shown, if that is later than its own, and where.
+  struct Later {
+    Generation generation{};
+    Address at;  // Zero if it only answered.
+  };
+  [[nodiscard]] const std::optional<Later>& later_generation() const { return later_; }
   // Takes a bounded batch. Returns whether more may be waiting.
   bool receive(Port port, Handler handle);
   // Forgets what came while nobody was reading.
@@ -71,6 +78,7 @@ class Link final : public Network {
   std::vector<Address> peers_;
   size_t datagram_bytes_ = kMaxDatagramBytes;
   uint64_t path_changes_ = 0;
+  std::optional<Later> later_;
   bool bound_ = true;
   std::optional<uint32_t> refused_ip_;
   uint64_t failed_sends_ = 0;

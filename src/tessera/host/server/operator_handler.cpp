@@ -6,7 +6,10 @@
 #include <fstream>
 
 #include "tessera/host/config/address.h"
+#include "tessera/host/server/hold.h"
 #include "tessera/host/server/sales_tally.h"
+#include "tessera/replication/recovery/holder.h"
+#include "tessera/replication/recovery/logs.h"
 #include "tessera/tickets/moves/custody.h"
 
 namespace tessera::server {
@@ -93,6 +96,7 @@ admin::Status OperatorHandler::status() const {
                        .file_problem = host_.whereabouts.file_problem()};
   status.keys = link_.key_statuses();
   status.key_problem = host_.whereabouts.key_problem();
+  status.generation = host_.directory.lineage().generation;
   status.damage = replica_.damage();
   status.replica_key = config::tag_of(link_.keys().replica);
   status.keeps_no_proof = host_.keeps_no_proof;
@@ -230,6 +234,19 @@ void OperatorHandler::handle(const admin::NoteBackup& request,
                              const Respond<admin::NoteBackup>& respond) {
   machine_.in_background(std::bind_front(note_backup, host_.options.data_folder, request.time));
   respond({.value = admin::Done{}});
+}
+
+void OperatorHandler::handle(const recovery::Call& call,
+                             const Respond<recovery::Call>& respond) const {
+  const storage::DataDirectory& directory = host_.directory;
+  if (auto charter = recovery::stops_replica(call, directory.lineage().generation)) {
+    throw MustHold(std::move(*charter));  // The holder answers when the call is sent again.
+  }
+  recovery::Holding holding =
+      recovery::holding_of(replica_, host_.options.replica, directory.incarnation(),
+                           directory.lineage(), host_.whereabouts);
+  holding.has_set_aside = set_aside_.status() != admin::SetAside::kNone;
+  respond({.value = std::move(holding)});
 }
 
 }  // namespace tessera::server

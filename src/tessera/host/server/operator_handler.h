@@ -48,6 +48,7 @@ class OperatorHandler {
   void handle(const admin::Pledge& request, const Respond<admin::Pledge>& respond);
   void handle(const admin::Vouch& request, const Respond<admin::Vouch>& respond);
   void handle(const admin::NoteBackup& request, const Respond<admin::NoteBackup>& respond);
+  void handle(const recovery::Call& call, const Respond<recovery::Call>& respond) const;
 
   const Host& host_;
   Link& link_;

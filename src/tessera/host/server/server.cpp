@@ -12,12 +12,14 @@
 #include "tessera/host/os/generation.h"
 #include "tessera/host/os/signals.h"
 #include "tessera/host/server/founders.h"
+#include "tessera/host/server/hold.h"
 #include "tessera/host/server/leaving.h"
 #include "tessera/host/server/life.h"
 #include "tessera/host/server/logging.h"
 #include "tessera/host/server/marks_folder.h"
 #include "tessera/host/server/settle.h"
 #include "tessera/host/server/size_check.h"
+#include "tessera/host/storage/fence.h"
 #include "tessera/tickets/service/key_check.h"
 
 namespace tessera::server {
@@ -82,14 +84,21 @@ std::optional<std::string> live_once(const Host& host, std::optional<Link>& link
   }
 }
 
-void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
-  using Writes = storage::RealDisk::Writes;
-  const uint64_t generation = os::machine_generation();
-  Whereabouts whereabouts(options);
+// What lasts from one hold to the next.
+struct Process {
+  const Options& options;
+  int stop_fd;
+  uint64_t machine_generation = os::machine_generation();
+  Whereabouts whereabouts{options};
   std::optional<Link> link;
-  open_link(link, options, whereabouts, stop_fd);  // Before the disk is touched.
-  link->warn_of_shallow_buffer();
+};
 
+void run_replica(Process& process, StatusBoard& board, bool follows_hold) {
+  using Writes = storage::RealDisk::Writes;
+  const Options& options = process.options;
+  const int stop_fd = process.stop_fd;
+  Whereabouts& whereabouts = process.whereabouts;
+  std::optional<Link>& link = process.link;
   storage::RealDisk disk(options.hold_unsynced_writes ? Writes::kHeldUntilSync : Writes::kDirect);
   settle_files(options);
   if (!disk.exists(storage::identity_file(options.data_folder)))
@@ -97,13 +106,14 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   disk.set_sync_delay(options.sync_delay);
   storage::DirectoryOptions wanted = directory_options(options);
   wanted.find_history = [&] { return find_history(options, whereabouts, *link, stop_fd); };
+  wanted.follows_hold = follows_hold;
   wanted.memory = memory_if_any(options);
   const auto proof_problem = wanted.memory ? why_the_proof_will_not_last(options) : std::nullopt;
   if (proof_problem) spdlog::warn("{}", *proof_problem);
   storage::DataDirectory directory(disk, wanted);
   record_marks_folder(options.data_folder, wanted.marks_folder);
   spdlog::info("its mark is in {}", wanted.marks_folder.string());
-  Host host{options, whereabouts, disk, directory, board, stop_fd, generation};
+  Host host{options, whereabouts, disk, directory, board, stop_fd, process.machine_generation};
   host.keeps_no_proof =
       (!wanted.memory || proof_problem) && !options.cluster.settings.trust_unproven_disks;
   for (;;) {
@@ -124,10 +134,34 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   if (host.dismissed && !directory.divergence()) leave(host, *link);
 }
 
-void serve_through_restores(const Options& options, int stop_fd, StatusBoard& board) {
+enum class Task : uint8_t { kServe, kLend };
+
+void serve_from_disk(const Options& options, Task task, int stop_fd, StatusBoard& board) {
+  Process process{options, stop_fd};
+  open_link(process.link, options, process.whereabouts, stop_fd);  // Before the disk is touched.
+  HoldOptions how{.lent = task == Task::kLend,
+                  .stop_fd = stop_fd,
+                  .machine_generation = process.machine_generation};
+  if (how.lent) return hold(options, how, process.whereabouts, *process.link);
+  process.link->warn_of_shallow_buffer();
+  for (bool follows_hold = false;; follows_hold = true) {
+    try {
+      return run_replica(process, board, follows_hold);
+    } catch (const MustHold& reason) {
+      how.charter = reason.charter;
+    } catch (const storage::Fenced&) {
+      how.charter.reset();
+    }
+    board.clear();
+    hold(options, how, process.whereabouts, *process.link);
+    open_link(process.link, options, process.whereabouts, stop_fd);
+  }
+}
+
+void serve_through_restores(const Options& options, Task task, int stop_fd, StatusBoard& board) {
   for (;;) {
     try {
-      return serve_from_disk(options, stop_fd, board);
+      return serve_from_disk(options, task, stop_fd, board);
     } catch (const MachineRestored&) {
       spdlog::warn("this machine was restored from a snapshot: starting again, as after a reboot");
       board.clear();
@@ -151,9 +185,7 @@ void require_generation(const Options& options) {
       "stopped, because its files are gone, or the disk is full or failing: {}", error.what()));
 }
 
-}  // namespace
-
-void serve(const Options& options) {
+void run_process(const Options& options, Task task) {
   const net::Descriptor stop = catch_stop_signals();
   const Logging logging(config::replica_name(options.group, options.replica));
   if (options.keys.service && config::is_founded_with_another(options.cluster.id, options.keys))
@@ -162,9 +194,9 @@ void serve(const Options& options) {
   const std::unique_ptr<http::Server> monitor = start_monitor(options, board);
   spdlog::info("starting {}, with data in {}", admin::name_of(options.build),
                options.data_folder.string());
-  require_generation(options);
+  if (task == Task::kServe) require_generation(options);
   try {
-    serve_through_restores(options, stop.get(), board);
+    serve_through_restores(options, task, stop.get(), board);
   } catch (const StoppedWaiting&) {
     spdlog::info("told to stop while waiting to start");
   } catch (const storage::DiskError& error) {
@@ -174,5 +206,10 @@ void serve(const Options& options) {
   }
   spdlog::info("stopped");
 }
+
+}  // namespace
+
+void serve(const Options& options) { run_process(options, Task::kServe); }
+void lend(const Options& options) { run_process(options, Task::kLend); }
 
 }  // namespace tessera::server

@@ -34,5 +34,8 @@ struct Options {
 // Call it before any thread is started. If it cannot start or go on, it throws an exception whose
 // text is for the operator.
 void serve(const Options& options);
+// The same, but it runs no replica, and only lends its files to `tessera recover`. It also returns
+// once the generation for which they were fenced has a leader.
+void lend(const Options& options);
 
 }  // namespace tessera::server

@@ -6,6 +6,7 @@
 #include "tessera/host/os/path.h"
 #include "tessera/host/storage/directory_parts.h"
 #include "tessera/host/storage/end_block.h"
+#include "tessera/host/storage/fence.h"
 #include "tessera/host/storage/files.h"
 #include "tessera/host/storage/log_parts.h"
 #include "tessera/host/storage/log_survey.h"
@@ -106,15 +107,20 @@ DataDirectory::DataDirectory(Disk& disk, DirectoryOptions options)
   lock_ = take_lock(disk_, options_.folder);
   check_fit(disk_, options_);
   mark_lock_ = lock_mark(disk_, options_);
+  const std::optional<Identity> found = read_any_identity(disk_, options_.folder);
+  if (found && read_fence(disk_, options_, *found)) {
+    throw Fenced(fmt::format("{} is fenced by a recovery", options_.folder.string()));
+  }
   half_moved::refuse_or_tidy(disk_, options_);
   if (has_log(disk_, options_.folder) && read_identity(disk_, options_.folder)) {
     free_surplus_files(disk_, options_.folder / kSegments,
                        {options_.log_bytes, disk_.block_bytes()});
   }
+  std::string reason = find_reason_to_rejoin();
   divergence_ = read_reason(disk_, options_.folder / kDiverged, Magic::kDivergence);
-  if (std::string reason = find_reason_to_rejoin(); !reason.empty()) {
+  if (!reason.empty()) {
     rejoin(std::move(reason));
-  } else if (identity_.unused()) {
+  } else if (identity_.stage != Stage::kLive) {
     begin_life();
   } else if (read_identity(disk_, options_.folder) != read_spare_identity(disk_, options_.folder)) {
     write_identity(disk_, options_.folder, identity_);
@@ -122,6 +128,7 @@ DataDirectory::DataDirectory(Disk& disk, DirectoryOptions options)
     disk_.sync_folder(options_.folder);  // A killed process may have left its identity unsynced.
   }
   disk_.remove(options_.folder / kSetAside / kDoomed);
+  if (const Path left = options_.folder / kFoundingState; disk_.exists(left)) disk_.remove(left);
 }
 
 std::string DataDirectory::find_reason_to_rejoin() {
@@ -136,13 +143,24 @@ std::string DataDirectory::find_reason_to_rejoin() {
   identity_ = *identity;
   if (identity_.stage == Stage::kClearing) {
     finish_clearing(disk_, options_.folder, identity_.incarnation);
-    return "an earlier rejoin was cut short";
+    return options_.follows_hold ? "its group has been recovered"
+                                 : "an earlier rejoin was cut short";
   }
+  if (identity_.stage == Stage::kFounding) return take_over_founding();
   std::string reason = take_over_mark();
   if (reason.empty() && identity_.unused() && options_.find_history) {
     return options_.find_history();
   }
   return reason;
+}
+
+std::string DataDirectory::take_over_founding() {
+  finish_founding(disk_, options_.folder, identity_);
+  const auto mark =
+      Mark::open(disk_, mark_file(options_.marks_folder, identity_.owner), life_of(identity_));
+  const bool has_run = mark && mark->end().frame > 0;
+  if (!has_run && was_founded_here(disk_, options_, identity_.incarnation)) return {};
+  return "the data directory is a copy from before its first start";
 }
 
 // Returns what is wrong with the mark, or else leaves it as an original in the marks folder.
@@ -201,12 +219,15 @@ void DataDirectory::lock_new_mark() {
 void DataDirectory::begin_life() {
   make_folders(disk_, options_.folder / kSegments);
   make_folders(disk_, options_.marks_folder);
-  // It has promised nothing yet.
+  // It has promised nothing yet. But a founding that this process did not begin may be one to which
+  // the whole machine was rolled back.
+  const bool is_new = identity_.stage != Stage::kFounding || options_.follows_hold;
   Mark::reset(disk_, mark_file(options_.marks_folder, identity_.owner), life_of(identity_))
-      .lead(proof_, Proof::kNewest);
+      .lead(proof_, is_new ? Proof::kNewest : Proof::kNone);
   lock_new_mark();
   identity_.stage = Stage::kLive;
   write_identity(disk_, options_.folder, identity_);
+  remove_fence(disk_, options_);
 }
 
 OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
@@ -275,7 +296,10 @@ void DataDirectory::rejoin(std::string reason) {
         options_.folder.string(), *divergence_, reason));
   }
   rejoin_reason_ = std::move(reason);
-  identity_ = set_aside(disk_, options_, identity_);
+  const Identity next{options_.owner,    draw_incarnation(options_), Stage::kClearing,
+                      identity_.pledged, identity_.group_size,       identity_.lineage};
+  set_aside(disk_, options_.folder, identity_, next);
+  identity_ = next;
   begin_life();
 }
 

@@ -52,6 +52,8 @@ struct DirectoryOptions {
   std::shared_ptr<Memory> memory;
   // As the cluster file has it, or zero to take any.
   size_t group_size = 0;
+  // This process has just held the directory for a recovery, so it knows what that has left there.
+  bool follows_hold = false;
 };
 
 // Makes the directory of a founding replica: one small file. Only a new cluster may do this.
@@ -89,10 +91,12 @@ class DataDirectory {
   // Creates the folders if need be and takes the lock. Rejoins at once if the directory is empty,
   // or its identity or mark is damaged, missing, a copy or from another life. Throws Refusal,
   // having changed nothing, if it or its mark is in use, it is in a newer format, an earlier
-  // release has left it in the middle of a move, or check_fit fails.
+  // release has left it in the middle of a move, or check_fit fails. Throws Fenced for a fenced
+  // incarnation.
   DataDirectory(Disk& disk, DirectoryOptions options);
 
   [[nodiscard]] Incarnation incarnation() const { return identity_.incarnation; }
+  [[nodiscard]] const Lineage& lineage() const { return identity_.lineage; }
   [[nodiscard]] uint8_t pledged() const { return identity_.pledged; }
   // From now on only a release that has this format opens the directory. It may run beside an open
   // log.
@@ -140,6 +144,7 @@ class DataDirectory {
   std::string take_over_mark();
   std::string move_mark(const Mark& mark, const Path& from, const Path& to);
   Proof find_proof(Mark& mark, const FoundLog& found);
+  std::string take_over_founding();
   void begin_life();
   void lock_new_mark();
 

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "tessera/host/os/path.h"
+#include "tessera/host/storage/fence.h"
 #include "tessera/host/storage/files.h"
 #include "tessera/host/storage/mark.h"
 
@@ -89,19 +90,25 @@ std::optional<Incarnation> successor_of_aside(const Path& aside) {
   return from_hex(name.substr(name.rfind('-') + 1));
 }
 
-Identity set_aside(Disk& disk, const DirectoryOptions& options, const Identity& identity) {
+Incarnation draw_incarnation(const DirectoryOptions& options) {
   // The top bit keeps it apart from kNone and kFounder.
-  const Incarnation successor{options.random() | uint64_t{1} << 63};
+  return Incarnation{options.random() | uint64_t{1} << 63};
+}
+
+void set_aside(Disk& disk, const Path& folder, const Identity& identity, const Identity& next) {
   if (identity.stage == Stage::kLive) {
-    const Path aside =
-        options.folder / kSetAside / (hex(identity.incarnation) + "-before-" + hex(successor));
-    make_folders(disk, aside);
+    make_folders(disk, folder / kSetAside /
+                           (hex(identity.incarnation) + "-before-" + hex(next.incarnation)));
   }
-  const Identity clearing{options.owner, successor, Stage::kClearing, identity.pledged,
-                          identity.group_size};
-  write_identity(disk, options.folder, clearing);
-  finish_clearing(disk, options.folder, successor);
-  return clearing;
+  write_identity(disk, folder, next);
+  finish_clearing(disk, folder, next.incarnation);
+}
+
+void finish_founding(Disk& disk, const Path& folder, const Identity& identity) {
+  if (!disk.exists(folder / kFoundingState)) return;
+  finish_clearing(disk, folder, identity.incarnation);
+  disk.rename(folder / kFoundingState, folder / kState);
+  disk.sync_folder(folder);
 }
 
 void finish_clearing(Disk& disk, const Path& folder, Incarnation successor) {
@@ -116,6 +123,8 @@ void finish_clearing(Disk& disk, const Path& folder, Incarnation successor) {
     disk.rename(folder / name, aside / name);
     disk.sync_folder(aside);
   }
+  // Only a recovery sets the files of such a replica aside.
+  if (disk.exists(folder / kDiverged)) disk.remove(folder / kDiverged);
   disk.sync_folder(folder);
 }
 

@@ -29,9 +29,12 @@ std::vector<Path> aside_folders(Disk& disk, const Path& folder);
 std::optional<Incarnation> owner_of_aside(const Path& aside);
 std::optional<Incarnation> successor_of_aside(const Path& aside);
 
-// Moves the log and the state to a new folder there. `identity` is the
-// directory's. Returns its new one, which is in Stage::kClearing.
-Identity set_aside(Disk& disk, const DirectoryOptions& options, const Identity& identity);
+Incarnation draw_incarnation(const DirectoryOptions& options);
+// Replaces the directory's `identity` by `next`, which is in Stage::kClearing or kFounding. Then it
+// moves the log and the state to a new folder there.
+void set_aside(Disk& disk, const Path& folder, const Identity& identity, const Identity& next);
+// In Stage::kFounding: leaves the recovery's state in place, and nothing else.
+void finish_founding(Disk& disk, const Path& folder, const Identity& identity);
 // In Stage::kClearing, whatever is in place belongs in the folder that is named for the directory's
 // incarnation as its successor. This puts it there.
 void finish_clearing(Disk& disk, const Path& folder, Incarnation successor);

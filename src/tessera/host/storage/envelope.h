@@ -16,7 +16,7 @@ namespace tessera::storage {
 constexpr uint8_t kFormatVersion = kLogFormat;
 constexpr uint8_t kLayoutVersion = 3;
 
-// In a file they read TIDN, TMRK, TFRM, TBAK, TDIV, TEND, TLCK and TCKP.
+// In a file they read TIDN, TMRK, TFRM, TBAK, TDIV, TEND, TLCK, TCKP and TFNC.
 enum class Magic : uint32_t {
   kIdentity = 0x4e444954,
   kMark = 0x4b524d54,
@@ -25,7 +25,8 @@ enum class Magic : uint32_t {
   kDivergence = 0x56494454,
   kEnd = 0x444e4554,
   kLack = 0x4b434c54,
-  kCheckpoint = 0x504b4354
+  kCheckpoint = 0x504b4354,
+  kFence = 0x434e4654
 };
 
 struct Envelope {

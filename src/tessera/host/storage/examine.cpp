@@ -10,8 +10,7 @@
 namespace tessera::storage {
 
 std::vector<StoredLog> logs_in(Disk& disk, const Path& folder) {
-  auto identity = read_newest_identity(disk, folder);
-  if (!identity) identity = read_spare_identity(disk, folder);
+  const auto identity = read_any_identity(disk, folder);
   std::vector<StoredLog> logs;
   if (!identity) return logs;
   if (identity->stage == Stage::kLive) logs.push_back({folder, *identity});

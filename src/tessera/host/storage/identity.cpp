@@ -19,6 +19,7 @@ std::optional<Identity> read_file(Disk& disk, const Path& file) {
   Reader reader(*contents);
   if (!reader.get(identity.owner, identity.incarnation, identity.stage)) return std::nullopt;
   if (!reader.done() && !reader.get(identity.group_size)) return std::nullopt;
+  if (!reader.done() && !reader.get(identity.lineage)) return std::nullopt;
   // No release rewrote the file before it had a pledge to record.
   identity.pledged = std::max(identity.pledged, kOldestFormat);
   return identity;
@@ -52,10 +53,17 @@ std::optional<Identity> read_newest_identity(Disk& disk, const Path& folder) {
   return spare && spare->owner == identity->owner ? spare : identity;
 }
 
+std::optional<Identity> read_any_identity(Disk& disk, const Path& folder) {
+  const auto identity = read_newest_identity(disk, folder);
+  return identity ? identity : read_spare_identity(disk, folder);
+}
+
 void write_identity(Disk& disk, const Path& folder, const Identity& identity) {
   Bytes contents = encode(identity.owner, identity.incarnation, identity.stage);
   // Release 0.2.0 takes one more byte for damage, and its directories have no size to record.
-  if (identity.group_size != 0) Writer(contents).put(identity.group_size);
+  const bool was_recovered = identity.lineage != Lineage{};
+  if (identity.group_size != 0 || was_recovered) Writer(contents).put(identity.group_size);
+  if (was_recovered) Writer(contents).put(identity.lineage);
   replace_file(disk, identity_file(folder), Magic::kIdentity, contents, identity.pledged);
   if (identity.unused()) return;
   replace_file(disk, folder / kSpare, Magic::kIdentity, contents, identity.pledged);

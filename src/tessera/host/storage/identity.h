@@ -5,6 +5,7 @@
 
 #include "tessera/base/checksum.h"
 #include "tessera/host/storage/disk.h"
+#include "tessera/replication/wire/generation.h"
 #include "tessera/replication/wire/request.h"
 
 namespace tessera::storage {
@@ -21,6 +22,7 @@ enum class Stage : uint8_t {
   kClearing,  // Files of an earlier life may still be in place.
   kLive,
   kRestored,  // As kFounded, but it belongs with a backup's state.
+  kFounding,  // As kClearing, and a recovery's state may have yet to be put in their place.
 };
 
 struct Identity {
@@ -30,6 +32,7 @@ struct Identity {
   // The newest log format that the directory may hold. It is stored as the file's version.
   uint8_t pledged = kOldestFormat;
   uint8_t group_size = 0;  // As it was founded. Zero if this directory has no record of that.
+  Lineage lineage;
 
   bool operator==(const Identity&) const = default;
   [[nodiscard]] bool unused() const {
@@ -49,6 +52,8 @@ std::optional<Identity> read_identity(Disk& disk, const Path& folder);
 std::optional<Identity> read_spare_identity(Disk& disk, const Path& folder);
 // As read_identity, but the spare if the replica's own founding identity has been copied back.
 std::optional<Identity> read_newest_identity(Disk& disk, const Path& folder);
+// That, or the spare if the file itself is missing or damaged.
+std::optional<Identity> read_any_identity(Disk& disk, const Path& folder);
 // Atomic and durable. Unless it is unused, it then becomes the spare too.
 void write_identity(Disk& disk, const Path& folder, const Identity& identity);
 

@@ -32,6 +32,7 @@ class Recovery {
   [[nodiscard]] const CheckpointMeta& start() const { return start_; }
   // For the replica whose log this is.
   [[nodiscard]] wire::VoteRecord vote(ReplicaId id, Incarnation incarnation) const;
+  [[nodiscard]] const wire::VoteRecord& last_vote() const { return vote_; }
   void set_proof(Proof proof) { proof_ = proof; }
   [[nodiscard]] Proof proof() const { return proof_; }
   [[nodiscard]] Index solid() const { return solid_; }

@@ -196,6 +196,7 @@ Restored restore(const Path& folder, const Contents& contents, const Path& clust
     CheckpointMeta meta = checkpoint_of(saved.snapshot);
     const uint64_t last = number(meta.index);
     meta.membership = founding_membership(replicas);
+    meta.lineage = {};
     for (size_t id = 0; id < replicas; ++id) {
       const Path data = config::default_data_folder(file, group, id);
       pledge(data, meta.format);

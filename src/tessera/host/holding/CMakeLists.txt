@@ -1,0 +1,1 @@
+tessera_module(holding USES recovery storage PRIVATE_LIBS fmt::fmt)

@@ -1,0 +1,1 @@
+tessera_module(recovery USES replica PRIVATE_LIBS fmt::fmt)

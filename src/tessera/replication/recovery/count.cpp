@@ -1,0 +1,134 @@
+#include "tessera/replication/recovery/count.h"
+
+#include <fmt/format.h>
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::recovery {
+namespace {
+
+wire::Stay latest_stay(const Holding& witness, const Holding& of) {
+  wire::Stay latest{of.place, of.incarnation};
+  for (const wire::Stay& stay : witness.stays) {
+    if (stay.id == of.place && stay.incarnation == of.incarnation) latest = std::max(latest, stay);
+  }
+  return latest;
+}
+
+// A running replica's log and stay move on between two answers, so only a stopped one is compared.
+std::string doubt_about(const Holding& holder, const Answers& answers) {
+  if (holder.diverged) return "it differs from other replicas";
+  if (!holder.doubt.empty() || holder.phase != Phase::kStopped) return holder.doubt;
+  for (const auto& [name, witness] : answers) {
+    if (witness.lineage.generation != holder.lineage.generation) continue;
+    if (latest_stay(witness, holder) > latest_stay(holder, holder) &&
+        !TESSERA_PLANTED("later_stay_ignored")) {
+      return fmt::format("{} knows that it has run on other files since", name);
+    }
+    if (holder.place < witness.receipts.size() &&
+        witness.receipts[holder.place].exposes(holder.incarnation, holder.log.end())) {
+      return fmt::format("{} knows that it has confirmed more than its log holds", name);
+    }
+  }
+  return {};
+}
+
+// Why that voter is not shown to be fenced, or nothing. It is also as good as fenced if the
+// directory that was to become it has not, and now never will.
+std::string gap_at(ReplicaId place, Incarnation voter, Generation generation,
+                   const Answers& answers) {
+  std::string gap = voter == Incarnation::kNone ? "it is vacant" : "its voter does not answer";
+  for (const auto& [name, holder] : answers) {
+    if (holder.place != place || holder.lineage.generation > generation) continue;
+    const Incarnation stands_for = holder.lineage.generation == generation
+                                       ? holder.incarnation
+                                       : founder_for(generation, name, holder.incarnation);
+    if (stands_for != voter) continue;
+    const std::string doubt = doubt_about(holder, answers);
+    if (doubt.empty()) return {};
+    gap = fmt::format("{} does not count, because {}", name, doubt);
+  }
+  return gap;
+}
+
+// A vacancy can be filled only after a commit. So it is as good as a fence if the fences are to
+// show that there has been none.
+void add_gaps(std::vector<std::string>& all, Generation generation,
+              const std::vector<Incarnation>& voters, bool has_begun, const Answers& answers) {
+  std::vector<std::string> gaps;
+  for (size_t place = 0; place < voters.size(); ++place) {
+    if (voters[place] == Incarnation::kNone && !has_begun) continue;
+    const std::string gap = gap_at(place, voters[place], generation, answers);
+    if (gap.empty()) continue;
+    gaps.push_back(
+        fmt::format("place {} of generation {} is not fenced: {}", place, number(generation), gap));
+  }
+  const size_t needed = TESSERA_PLANTED("quorum_of_fences") ? majority_of(voters.size())
+                                                            : enough_fences(voters.size());
+  if (voters.size() - gaps.size() < needed) all.insert(all.end(), gaps.begin(), gaps.end());
+}
+
+template <class Places>
+std::vector<Incarnation> voters_of(const Places& places) {
+  std::vector<Incarnation> voters;
+  voters.reserve(places.size());
+  for (const auto& place : places) voters.push_back(place.incarnation);
+  return voters;
+}
+
+}  // namespace
+
+void add(Charters& charters, const Charter& charter) {
+  Charter& kept = charters.try_emplace(charter.generation, charter).first->second;
+  if (kept.is_hearsay() && !charter.seats.empty()) kept = charter;
+}
+
+std::vector<std::string> by_log(const Answers& answers) {
+  std::vector<std::string> names;
+  for (const auto& [name, holder] : answers) {
+    if (holder.log.last > Index{}) names.push_back(name);
+  }
+  std::ranges::stable_sort(names, [&](const std::string& one, const std::string& other) {
+    return answers.at(one).log.is_better_than(answers.at(other).log);
+  });
+  return names;
+}
+
+bool is_rival(const Holding& other, const Holding& chosen) {
+  const LogSummary& ours = chosen.log;
+  const LogSummary& theirs = other.log;
+  if (theirs.generation() != ours.generation()) {
+    return theirs.has_entries() && !ours.history.lineage.supersedes(theirs.generation());
+  }
+  return ours.history.excludes(theirs.commit, theirs.commit_chain) ||
+         (chosen.phase == Phase::kStopped && theirs.commit > ours.last);
+}
+
+bool lies_along(const LogSummary& other, const LogSummary& log) {
+  if (other.generation() != log.generation()) return false;
+  const auto& [shorter, longer] =
+      other.last < log.last ? std::tie(other, log) : std::tie(log, other);
+  return !longer.history.excludes(shorter.history.index, shorter.history.chain);
+}
+
+std::vector<std::string> find_gaps(const Answers& answers, const LogSummary& best,
+                                   const Charters& charters) {
+  std::vector<std::string> gaps;
+  add_gaps(gaps, best.generation(), voters_of(best.members.members), best.has_entries(), answers);
+  for (const auto& [generation, charter] : charters) {
+    // One that has run before the best log's began, unknown to its operator, is missing too.
+    const bool is_past = generation < best.generation() &&
+                         (!charter.is_hearsay() || best.history.lineage.supersedes(generation));
+    if (is_past || generation == best.generation() || TESSERA_PLANTED("charter_ignored")) continue;
+    if (charter.is_hearsay()) {
+      gaps.push_back(fmt::format(
+          "generation {} may have run, and the best log does not continue it", number(generation)));
+    } else {
+      TESSERA_MARK("earlier charter counted");
+      add_gaps(gaps, generation, voters_of(charter.seats), /*has_begun=*/false, answers);
+    }
+  }
+  return gaps;
+}
+
+}  // namespace tessera::recovery

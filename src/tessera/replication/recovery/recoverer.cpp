@@ -1,0 +1,465 @@
+#include "tessera/replication/recovery/recoverer.h"
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "tessera/base/hooks.h"
+#include "tessera/replication/recovery/count.h"
+
+namespace tessera::recovery {
+namespace {
+
+constexpr Duration kPollGap = 50ms;
+// A machine that has never answered is asked this often, in each of the first two steps.
+constexpr int kAsksOfASilentName = 2;
+// One that has answered may be silent for long: it reads its whole log when it is fenced, and its
+// whole state when it starts.
+constexpr Duration kLongSilence = 30s;
+// It is not waited for so long if the recovery can do without it, nor while it only works.
+constexpr Duration kShortSilence = 5s;
+// A try fails by itself only if machines restart during it.
+constexpr int kTries = 3;
+constexpr size_t kMaxEarlier = 64;
+// Passes the terms of the lost part. A client heeds no grant of a lower term than it has seen.
+constexpr uint64_t kTermLeap = 10'000;
+
+// Machines have changed under this try, and another may succeed.
+struct Setback : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+class Recoverer {
+ public:
+  Recoverer(const Plan& plan, RecovererPorts& ports) : plan_(plan), ports_(ports) {
+    for (const auto* names : {&plan.listed, &plan.names, &plan.others}) {
+      names_.insert(names->begin(), names->end());
+    }
+    if (!plan.from.empty()) names_.insert(plan.from);
+  }
+
+  Outcome run() {
+    learn(ports_.ask_other_groups());
+    for (int tries = 1;; ++tries) {
+      try {
+        return try_once();
+      } catch (const Setback& setback) {
+        if (tries == kTries) throw;
+        ports_.say(fmt::format("Starting again: {}", setback.what()));
+      }
+    }
+  }
+
+ private:
+  using Calls = std::vector<RecovererPorts::Addressed>;
+  // What the answers allow.
+  struct Verdict {
+    std::vector<std::string> logs;  // Of the chosen history, the best first.
+    std::vector<std::string> gaps;  // Why something may be lost.
+  };
+
+  [[nodiscard]] size_t quorum() const { return majority_of(plan_.names.size()); }
+
+  Outcome try_once() {
+    ours_ = {};
+    survey();
+    if (const std::optional<Generation> running = running_generation()) {
+      ours_.generation = *running;
+      return {*running, founded_, lost_after_, await_ready({})};
+    }
+    draw_charter();
+    require_consent(judge(), "Nothing has been changed");
+    unused_.insert(ours_.generation);
+    fence();
+    const Verdict verdict = judge();
+    require_consent(verdict, "The machines that answered are fenced, and stay so");
+    for (const std::string& gap : verdict.gaps) ports_.say("Accepting a loss, since " + gap);
+    const std::string builder = build(verdict);
+    const Calls founders = fetch(builder);
+    unused_.erase(ours_.generation);
+    founded_ = true;
+    ports_.say("Starting the new generation");
+    const ReplicaSet absent = await_ready(founders);
+    return {ours_.generation, true, lost_after_, absent};
+  }
+
+  void learn(const Charter& charter) {
+    for (const Seat& seat : charter.seats) names_.insert(seat.name);
+    add(charters_, charter);
+  }
+
+  // Returns the answers that came, having learnt all the names and generations in them.
+  Answers ask(const Calls& calls) {
+    const std::vector<std::optional<Holding>> given = ports_.ask(calls);
+    Answers answers;
+    for (size_t i = 0; i < calls.size(); ++i) {
+      if (!given[i]) continue;
+      const Holding& holder = answers.insert_or_assign(calls[i].name, *given[i]).first->second;
+      learn(hearsay(holder.lineage.generation, holder.names));
+      for (const Charter& charter : holder.charters) learn(charter);
+      const std::vector<Member>& members = holder.log.members.members;
+      for (size_t id = 0; id < std::min(members.size(), plan_.listed.size()); ++id) {
+        if (!members[id].moved_to.empty()) names_.insert(members[id].moved_to);
+      }
+      if (ours_.generation != Generation{} && holder.highest() > ours_.generation) {
+        throw std::runtime_error(fmt::format(
+            "{} knows of a later recovery of this group, so this one gives way", calls[i].name));
+      }
+    }
+    return answers;
+  }
+
+  void survey() {
+    answers_.clear();
+    std::map<std::string, int> asks;
+    for (;;) {
+      Calls calls;
+      for (const std::string& name : names_) {
+        if (!answers_.contains(name) && asks[name]++ < kAsksOfASilentName) calls.push_back({name});
+      }
+      if (calls.empty()) return;
+      answers_.merge(ask(calls));
+    }
+  }
+
+  [[nodiscard]] const Holding* at_seat(size_t place) const {
+    const auto found = answers_.find(plan_.names[place]);
+    if (found == answers_.end() || found->second.lent) return nullptr;
+    if (found->second.place == place) return &found->second;
+    throw std::runtime_error(fmt::format("{} is to be replica {}, but runs as replica {}",
+                                         found->first, place, found->second.place));
+  }
+
+  // The newest, if it is all that the operator has asked for. One that a recovery has begun to
+  // fence is not, even with a leader: the fenced replicas would never return to it.
+  [[nodiscard]] std::optional<Generation> running_generation() const {
+    const Generation newest = charters_.rbegin()->first;
+    const auto from = answers_.find(plan_.from);
+    if (from != answers_.end() && from->second.phase == Phase::kRunning) return std::nullopt;
+    size_t ready = 0;
+    for (size_t place = 0; place < plan_.names.size(); ++place) {
+      const Holding* holder = at_seat(place);
+      if (holder == nullptr || holder->phase != Phase::kReady) continue;
+      if (holder->lineage.generation == newest && has_planned_names(*holder)) ++ready;
+    }
+    return ready >= quorum() ? std::optional(newest) : std::nullopt;
+  }
+
+  // The hosts' own cluster files may have other names for the same machines.
+  [[nodiscard]] bool has_planned_names(const Holding& holder) const {
+    return std::ranges::equal(
+        holder.names, plan_.names, [this](const auto& own, const auto& planned) {
+          return own == planned ||
+                 (answers_.contains(own) && answers_.contains(planned) &&
+                  answers_.at(own).incarnation == answers_.at(planned).incarnation);
+        });
+  }
+
+  void draw_charter() {
+    Charter charter =
+        hearsay(generation_after(charters_.rbegin()->first, ports_.wall_clock(), ports_.draw()),
+                plan_.names);
+    std::vector<std::string> silent;
+    for (size_t place = 0; place < charter.seats.size(); ++place) {
+      Seat& seat = charter.seats[place];
+      if (const Holding* holder = at_seat(place)) {
+        seat.incarnation = founder_for(charter.generation, seat.name, holder->incarnation);
+      } else {
+        silent.push_back(seat.name);
+      }
+    }
+    if (const size_t heard = charter.seats.size() - silent.size(); heard < quorum()) {
+      throw std::runtime_error(fmt::format(
+          "only {} of the {} new places answer, and {} must. Start `tessera serve` of this release "
+          "at {}. An empty data directory will do",
+          heard, charter.seats.size(), quorum(), fmt::join(silent, ", ")));
+    }
+    ours_ = std::move(charter);
+  }
+
+  [[nodiscard]] Verdict judge() const {
+    const std::vector<std::string> all = by_log(answers_);
+    if (all.empty()) return {.gaps = {"no machine that answers has a log in place"}};
+    const auto from = answers_.find(plan_.from);
+    if (!plan_.from.empty() && from == answers_.end()) {
+      throw std::runtime_error(fmt::format("{} does not answer", plan_.from));
+    }
+    const Holding& first = answers_.at(all.front());
+    Verdict verdict;
+    std::ranges::copy_if(all, std::back_inserter(verdict.logs), [&](const std::string& name) {
+      const Holding& holder = answers_.at(name);
+      return plan_.from.empty() ? holder.log.generation() == first.log.generation()
+                                : lies_along(holder.log, from->second.log);
+    });
+    if (verdict.logs.empty()) return {.gaps = {fmt::format("{} has no log in place", plan_.from)}};
+    const Holding& best = answers_.at(verdict.logs.front());
+    Charters others = charters_;
+    std::erase_if(others, [this](const auto& known) {
+      return known.first == ours_.generation || unused_.contains(known.first);
+    });
+    verdict.gaps = find_gaps(answers_, best.log, others);
+    for (const std::string& name : all) {
+      const Holding& other = answers_.at(name);
+      const bool have_split = best.diverged && !lies_along(other.log, best.log);
+      if (!is_rival(other, best) && !have_split && !other.log.is_better_than(best.log)) continue;
+      if (plan_.from.empty()) {
+        throw std::runtime_error(fmt::format(
+            "{} and {} have different histories, and each may have sold what the other lacks. "
+            "Choose one with --from ADDRESS --accept-loss",
+            verdict.logs.front(), name));
+      }
+      verdict.gaps.push_back(fmt::format("{} has another history", name));
+    }
+    return verdict;
+  }
+
+  void require_consent(const Verdict& verdict, std::string_view state) const {
+    const auto may_have_a_log = [](const auto& answer) { return answer.second.has_set_aside; };
+    if (verdict.logs.empty() && std::ranges::none_of(answers_, may_have_a_log)) {
+      throw std::runtime_error(fmt::format(
+          "{}. Run `tessera serve` or `tessera recover --lend` where the group's files are, and "
+          "name such machines with --old if the cluster file lacks them. {}",
+          verdict.gaps.front(), state));
+    }
+    if (verdict.gaps.empty() || plan_.accept_loss) return;
+    const std::string since =
+        verdict.logs.empty()
+            ? ""
+            : " after " + describe_time(answers_.at(verdict.logs.front()).log.last_time);
+    throw std::runtime_error(fmt::format(
+        "sales{} may be lost, and machines that are not fenced may go on selling. To rule that "
+        "out, {} of the {} places must be fenced:\n  {}\nStart those machines, with `tessera "
+        "serve` "
+        "or `tessera recover --lend`. If they are gone for good, add --accept-loss. {}",
+        since, enough_fences(plan_.names.size()), plan_.names.size(),
+        fmt::join(verdict.gaps, "\n  "), state));
+  }
+
+  // Leaves in `answers_` only those that are fenced.
+  void fence() {
+    ports_.say(fmt::format("Fencing the group for generation {}", number(ours_.generation)));
+    std::set<std::string> alive;
+    for (const auto& [name, holder] : std::exchange(answers_, {})) {
+      alive.insert(name);
+      if (TESSERA_PLANTED("fence_missing") && std::ranges::count(plan_.names, name) == 0) {
+        answers_.emplace(name, holder);
+      }
+    }
+    std::map<std::string, int> asks;
+    for (const Instant began = ports_.now();; ports_.pause(kPollGap)) {
+      Calls calls;
+      for (const std::string& name : names_) {
+        if (answers_.contains(name)) continue;
+        if (alive.contains(name) || asks[name]++ < kAsksOfASilentName) {
+          calls.push_back({name, {PutFence{ours_}}});
+        }
+      }
+      if (calls.empty() || ports_.now() > began + kLongSilence) return;
+      if (ports_.now() > began + kShortSilence && can_go_on()) return;
+      for (auto& [name, holder] : ask(calls)) {
+        alive.insert(name);
+        if (holder.is_fenced_for(ours_.generation)) answers_.emplace(name, std::move(holder));
+      }
+    }
+  }
+
+  [[nodiscard]] bool can_go_on() const {
+    return (plan_.from.empty() || answers_.contains(plan_.from)) && founders().size() >= quorum() &&
+           judge().gaps.empty();
+  }
+
+  // The places whose machine is fenced, and is still the one that the charter names.
+  [[nodiscard]] std::set<size_t> founders() const {
+    std::set<size_t> places;
+    for (size_t place = 0; place < ours_.seats.size(); ++place) {
+      const Seat& seat = ours_.seats[place];
+      const Holding* holder = at_seat(place);
+      if (holder != nullptr &&
+          seat.incarnation == founder_for(ours_.generation, seat.name, holder->incarnation)) {
+        places.insert(place);
+      }
+    }
+    return places;
+  }
+
+  // Hosts whose cluster files have any of the old names find the new ones by these.
+  [[nodiscard]] Membership founding_members(const LogSummary& best) const {
+    const std::set<size_t> able = founders();
+    if (able.size() < quorum()) throw Setback("too few of the new places could be fenced");
+    Membership members;
+    for (size_t place = 0; place < ours_.seats.size(); ++place) {
+      const Seat& seat = ours_.seats[place];
+      std::vector<NameTag> old{tag_of(plan_.listed[place])};
+      for (const auto& [name, holder] : answers_) {
+        if (holder.place == place) old.push_back(tag_of(name));
+        const bool matters = holder.log.last > Index{} || std::ranges::count(plan_.names, name) > 0;
+        if (matters && place < holder.names.size()) old.push_back(tag_of(holder.names[place]));
+      }
+      Member member = best.members.members.at(place).moved(old, seat.name);
+      if (member.left.empty()) member.moved_to.clear();
+      if (able.contains(place)) member.incarnation = seat.incarnation;
+      members.members.push_back(std::move(member));
+    }
+    return members;
+  }
+
+  [[nodiscard]] Lineage lineage_after(const Lineage& before, bool lossy) const {
+    if (lossy) return {.generation = ours_.generation, .floor = ours_.generation};
+    Lineage next{.generation = ours_.generation, .floor = before.floor, .earlier = before.earlier};
+    next.earlier.push_back(before.generation);
+    for (const auto& [generation, charter] : charters_) {
+      if (generation > before.generation && generation < ours_.generation)
+        next.earlier.push_back(generation);
+    }
+    if (next.earlier.size() > kMaxEarlier) {
+      next.earlier.erase(next.earlier.begin(), next.earlier.end() - kMaxEarlier);
+      next.floor = next.earlier.front();
+    }
+    return next;
+  }
+
+  // Returns the builder. The best log's owner may lack a sound state, and then another builds. If
+  // none can, a worse log is a loss.
+  std::string build(const Verdict& verdict) {
+    Term term{};
+    for (const auto& [name, holder] : answers_) {
+      term = std::max({term, holder.term, holder.log.last_term});
+    }
+    std::vector<std::string> failures;
+    for (const std::string& source : verdict.logs) {
+      const LogSummary& log = answers_.at(source).log;
+      const bool is_best = log.end() == answers_.at(verdict.logs.front()).log.end();
+      if (!is_best && !plan_.accept_loss) break;
+      const bool lossy = !is_best || !verdict.gaps.empty();
+      Build order{lineage_after(log.history.lineage, lossy),
+                  founding_members(log),
+                  lossy ? Term{static_cast<uint64_t>(term) + kTermLeap} : next(term),
+                  lossy,
+                  {},
+                  log.last,
+                  log.history.chain};
+      std::vector<std::string> builders = verdict.logs;
+      std::ranges::stable_partition(builders, [&](const auto& name) { return name == source; });
+      std::ranges::stable_partition(builders,
+                                    [&](const auto& name) { return !answers_.at(name).diverged; });
+      for (const std::string& builder : builders) {
+        if (answers_.at(builder).diverged && !lossy) break;  // Its state may be the wrong one.
+        ports_.say(fmt::format("Building the state at {}, from the log of {}, to index {}", builder,
+                               source, number(log.last)));
+        order.log_from = builder == source ? "" : source;
+        const std::string failure = await_work({{builder, {order}}}).at(builder);
+        // An earlier try may have been cut short just after it had accepted a loss.
+        const bool follows_loss =
+            !log.has_entries() && log.history.lineage.floor == log.generation();
+        if (failure.empty()) {
+          if (lossy || follows_loss) lost_after_ = log.last_time;
+          return builder;
+        }
+        TESSERA_MARK("builder failed");
+        failures.push_back(fmt::format("{}: {}", builder, failure));
+        ports_.say(failures.back());
+      }
+    }
+    throw std::runtime_error(fmt::format(
+        "no machine could build the state:\n  {}\nRun this again, with more machines if you can.{}",
+        fmt::join(failures, "\n  "),
+        plan_.accept_loss ? "" : " With --accept-loss it would also try the shorter logs"));
+  }
+
+  // Returns each one's failure, or an empty text.
+  std::map<std::string, std::string> await_work(Calls calls) {
+    std::map<std::string, std::string> failures;
+    std::map<std::string, Instant> heard;
+    for (const auto& [name, call] : calls) heard[name] = ports_.now();
+    for (; !calls.empty(); ports_.pause(kPollGap)) {
+      const Answers answers = ask(calls);
+      for (const auto& [name, call] : calls) {
+        const auto found = answers.find(name);
+        if (found == answers.end()) {
+          if (ports_.now() > heard[name] + kShortSilence) failures[name] = "it has fallen silent";
+          continue;
+        }
+        heard[name] = ports_.now();
+        const Holding& holder = found->second;
+        if (!holder.is_fenced_for(ours_.generation)) {
+          failures[name] = "it has lost its fence";
+        } else if (holder.work != Work::kBusy) {
+          failures[name] = holder.work == Work::kDone ? "" : holder.failure;
+        }
+      }
+      std::erase_if(calls, [&](const auto& call) { return failures.contains(call.name); });
+    }
+    return failures;
+  }
+
+  // No machine gives up its old files before all have the new, so the builder can be one of them.
+  // Returns the calls that make them do so.
+  Calls fetch(const std::string& builder) {
+    ports_.say("Copying it to the new places");
+    Calls fetches;
+    for (const size_t place : founders()) {
+      if (at_seat(place)->run == answers_.at(builder).run) continue;
+      fetches.push_back({plan_.names[place], {Fetch{ours_.generation, builder}}});
+    }
+    std::map<std::string, std::string> failures = await_work(fetches);
+    Calls calls;
+    for (const size_t place : founders()) {
+      const std::string& name = plan_.names[place];
+      if (failures[name].empty()) {
+        calls.push_back({name, {Found{ours_.generation, at_seat(place)->run}}});
+      } else {
+        ports_.say(fmt::format("{}: {}", name, failures[name]));
+      }
+    }
+    if (calls.size() < quorum()) throw Setback("too few of the new places have the state");
+    return calls;
+  }
+
+  // Returns the places that are not ready. It waits for all that answer, while a quorum is ready.
+  ReplicaSet await_ready(const Calls& founders) {
+    Calls calls;
+    ReplicaSet awaited = 0;
+    for (size_t place = 0; place < plan_.names.size(); ++place) {
+      const auto found =
+          std::ranges::find(founders, plan_.names[place], &RecovererPorts::Addressed::name);
+      calls.push_back(found == founders.end() ? RecovererPorts::Addressed{plan_.names[place]}
+                                              : *found);
+      if (at_seat(place) != nullptr) awaited |= only(place);
+    }
+    Instant give_up_at = ports_.now() + 2 * kLongSilence;
+    for (bool had_quorum = false;; ports_.pause(kPollGap)) {
+      ReplicaSet ready = 0;
+      for (const auto& [name, holder] : ask(calls)) {
+        if (holder.phase == Phase::kReady && holder.lineage.generation == ours_.generation)
+          ready |= only(holder.place);
+      }
+      const bool has_quorum = static_cast<size_t>(std::popcount(ready)) >= quorum();
+      if (has_quorum && !std::exchange(had_quorum, true)) give_up_at = ports_.now() + kShortSilence;
+      const bool is_late = ports_.now() > give_up_at;
+      if (has_quorum && ((awaited & ~ready) == 0 || is_late))
+        return first_replicas(calls.size()) & ~ready;
+      if (is_late) throw Setback("too few of the new places have become ready");
+    }
+  }
+
+  const Plan& plan_;
+  RecovererPorts& ports_;
+  std::set<std::string> names_;  // Of all machines that may have files of the group.
+  Charters charters_;
+  std::set<Generation> unused_;  // Those that it has drawn itself, and told nobody to found.
+  Answers answers_;
+  Charter ours_;
+  bool founded_ = false;
+  std::optional<UnixMs> lost_after_;
+};
+
+}  // namespace
+
+Outcome recover(const Plan& plan, RecovererPorts& ports) { return Recoverer(plan, ports).run(); }
+
+std::string describe_time(UnixMs time) {
+  return fmt::format("{:%F %T} UTC", fmt::gmtime(static_cast<time_t>(time / 1000)));
+}
+
+}  // namespace tessera::recovery

@@ -1,0 +1,45 @@
+// `tessera recover`: fences a group's replicas, and founds its next generation from the best log.
+#pragma once
+
+#include "tessera/replication/ports/operator.h"
+#include "tessera/replication/recovery/messages.h"
+
+namespace tessera::recovery {
+
+class RecovererPorts : public OperatorPorts {
+ public:
+  struct Addressed {
+    std::string name;
+    Call call;
+  };
+
+  // Makes the calls at once, and answers in their order. It waits about a second for silent ones.
+  virtual std::vector<std::optional<Holding>> ask(const std::vector<Addressed>& calls) = 0;
+  // The newest generation of this group that the other groups know of, and its names.
+  virtual Charter ask_other_groups() = 0;
+};
+
+struct Plan {
+  std::vector<std::string> listed;  // By place, as the operator's cluster file has them.
+  std::vector<std::string> names;   // By place: where the group is to be.
+  std::vector<std::string> others;  // More machines to ask.
+  bool accept_loss = false;
+  std::string from;  // The machine whose history is to stand, if there are two.
+};
+
+struct Outcome {
+  Generation generation{};
+  bool founded = false;  // If not, the group had a leader there already.
+  // The log time of the last entry that was kept, if later ones may be lost.
+  std::optional<UnixMs> lost_after;
+  ReplicaSet absent = 0;  // The places that are not ready.
+};
+
+// Returns once a quorum is ready at the new names. Throws std::runtime_error, with a text for the
+// operator. It may be cut short anywhere, and repeated.
+Outcome recover(const Plan& plan, RecovererPorts& ports);
+
+// As "2027-01-10 10:23:45 UTC".
+std::string describe_time(UnixMs time);
+
+}  // namespace tessera::recovery

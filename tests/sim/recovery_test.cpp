@@ -1,0 +1,301 @@
+// `tessera recover`, by scripts and by seeds. The site's books check each step against the sales.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sim/harness/hooks.h"
+#include "sim/recovery/recovery_seed.h"
+#include "sim/recovery/site.h"
+
+namespace tessera::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class Recover : public testing::Test {
+ protected:
+  void cut_power(std::initializer_list<Ip> ips) {
+    for (const Ip ip : ips) site.host(ip).cut_power();
+  }
+  void wipe_and_start(std::initializer_list<Ip> ips) {
+    for (const Ip ip : ips) site.host(ip).wipe();
+    for (const Ip ip : ips) site.host(ip).start();
+    site.run_for(1s);
+  }
+  void set_side(std::initializer_list<Ip> ips, int side) {
+    for (const Ip ip : ips) site.set_side(site.host(ip), side);
+  }
+  [[nodiscard]] long replicas_running(int rack) {
+    return std::ranges::count_if(site.names(rack), [&](const std::string& name) {
+      return site.host(std::stoul(name)).runs_replica();
+    });
+  }
+
+  // Runs the command until it says a line that begins so.
+  Recovering& until_it_says(recovery::Plan plan, const std::string& text) {
+    const auto said = std::make_shared<bool>();
+    Recovering& command =
+        site.begin({.plan = std::move(plan), .on_line = [said, text](std::string_view line) {
+                      *said |= line.starts_with(text);
+                    }});
+    site.run_until(text, 10s, [&] { return *said; });
+    return command;
+  }
+
+  Generation expect_recovery(const recovery::Plan& plan, bool lossless, int side = 0) {
+    const Recovering& command = site.recover(plan, side);
+    if (!command.outcome) throw std::runtime_error(command.refusal);
+    EXPECT_TRUE(command.outcome->founded);
+    EXPECT_EQ(command.was_lossless(), lossless);
+    return command.outcome->generation;
+  }
+  void expect_no_loss(const recovery::Plan& plan) {
+    site.expect_sales(plan.names, expect_recovery(plan, true));
+  }
+
+  Site site{1, 5};
+  const Site::Names old = site.names(0);
+  const Site::Names next = site.names(1);
+  const Site::Names third = site.names(2);
+};
+
+TEST_F(Recover, AGroupThatSellsMovesAndItsOldMachinesStayFenced) {
+  site.start(next);
+  expect_no_loss({old, next});
+  cut_power({0, 1, 2, 3, 4});
+  site.start(old);
+  site.run_for(2s);
+  EXPECT_EQ(replicas_running(0), 0);
+}
+
+TEST_F(Recover, StoppedReplicasLendTheirFilesUntilTheGroupHasALeader) {
+  cut_power({0, 1, 2, 3, 4});
+  for (const Ip ip : {0, 1, 2, 4}) site.host(ip).lend();
+  site.start(next);
+  expect_no_loss({old, next});
+  site.run_until("the lenders' end", 2s, [&] { return !site.host(0).up() && !site.host(4).up(); });
+}
+
+TEST_F(Recover, AGroupWithALeaderIsLeftAlone) {
+  const Recovering& command = site.recover({old, old});
+  ASSERT_TRUE(command.outcome);
+  EXPECT_FALSE(command.outcome->founded);
+  site.expect_sales(old, {});
+}
+
+TEST_F(Recover, ThreeFencesAreRefusedWithNothingChanged) {
+  cut_power({3, 4});
+  site.start(next);
+  EXPECT_THAT(site.recover({old, next}).refusal, HasSubstr("--accept-loss"));
+  site.start(old);
+  site.expect_sales(old, {});
+}
+
+TEST_F(Recover, TwoNewPlacesAreRefusedWithNothingChanged) {
+  site.host("10", next).start();
+  site.host("11", next).start();
+  EXPECT_THAT(site.recover({old, next, {}, true}).refusal, HasSubstr("new places answer"));
+  site.expect_sales(old, {});
+}
+
+TEST_F(Recover, ThreeLostDisksNeedTheFlag) {
+  wipe_and_start({0, 2, 4});
+  EXPECT_THAT(site.recover({old, old}).refusal, HasSubstr("--accept-loss"));
+  site.expect_sales(old, expect_recovery({old, old, {}, true}, false));
+}
+
+TEST_F(Recover, CopiesSupplyALogButNeverCount) {
+  cut_power({0, 1, 2, 3, 4});
+  for (Ip ip = 0; ip < 5; ++ip) site.host(next[ip], next).put_data(site.host(ip).image());
+  site.start(next);
+  site.run_for(1s);
+  EXPECT_THAT(site.recover({old, next}).refusal, HasSubstr("--accept-loss"));
+  site.expect_sales(next, expect_recovery({old, next, {}, true}, false));
+}
+
+TEST_F(Recover, AnotherMachineBuildsIfTheBestLogsOwnerHasNoState) {
+  site.run_for(11s);  // For a checkpoint.
+  cut_power({0, 1, 2, 3, 4});
+  for (const Ip ip : {0, 1, 2}) site.host(ip).damage_state();
+  for (Ip ip = 0; ip < 5; ++ip) site.host(ip).lend();
+  site.start(next);
+  const Recovering& command = site.recover({old, next, {}, true});
+  ASSERT_TRUE(command.outcome) << command.refusal;
+  site.expect_sales(next, command.outcome->generation);
+}
+
+// Three have confirmed sales, and one of them has forgotten that.
+TEST_F(Recover, ARollbackAmongThreeFencesIsNotTakenForNoLoss) {
+  const Host::Image image = site.host(2).image();
+  set_side({2, 3, 4}, 1);
+  site.run_for(2s);
+  site.host(2).roll_back(image);
+  set_side({2}, 0);
+  site.start(old);
+  EXPECT_THAT(site.recover({old, old}).refusal, HasSubstr("--accept-loss"));
+  cut_power({4});
+  set_side({3}, 0);
+  site.start(next);
+  expect_no_loss({old, next});
+}
+
+TEST_F(Recover, AFenceOutlastsARollbackOfTheData) {
+  cut_power({0, 1, 2, 3, 4});
+  std::vector<Host::Image> images;
+  for (Host* host : site.hosts()) {
+    images.push_back(host->image());
+    host->lend();
+  }
+  site.start(next);
+  expect_no_loss({old, next});
+  for (Ip ip = 0; ip < 5; ++ip) site.host(ip).put_data(images[ip]);
+  site.start(old);
+  EXPECT_EQ(replicas_running(0), 0);
+}
+
+// Each machine has its own mark, but its replica has since run elsewhere.
+TEST_F(Recover, StaleOriginalsDoNotCount) {
+  std::vector<Host::Image> originals;
+  for (Ip ip = 0; ip < 3; ++ip) {
+    site.host(ip).cut_power();
+    originals.push_back(site.host(ip).image());
+    site.start(old);
+    site.expect_sales(old, {});
+  }
+  cut_power({0, 1, 2, 3, 4});
+  for (Ip ip = 0; ip < 3; ++ip) site.host(ip).roll_back(originals[ip]);
+  for (Host* host : site.hosts()) host->lend();
+  site.start(next);
+  EXPECT_THAT(site.recover({old, next}).refusal, HasSubstr("has run on other files"));
+}
+
+TEST_F(Recover, AGenerationThatOnlyOtherGroupsKnowIsNotOverwritten) {
+  site.has_other_groups = true;
+  cut_power({1, 2, 3, 4});
+  site.start(next);
+  site.expect_sales(next, expect_recovery({old, next, {}, true}, false));
+  cut_power({0, 10, 11, 12, 13, 14});
+  for (const Ip ip : {1, 2, 3, 4}) site.host(ip).lend();
+  site.start(third);
+  EXPECT_THAT(site.recover({old, third}).refusal, HasSubstr("does not continue it"));
+}
+
+TEST_F(Recover, GenerationsThatDoNotDescendFromEachOtherBothStopOnceTheyMeet) {
+  cut_power({1, 2, 3, 4});
+  site.start(next);
+  const Generation first = expect_recovery({old, next, {}, true}, false);
+  site.expect_sales(next, first);
+  set_side({0, 10, 11, 12, 13, 14}, 1);
+  site.run_for(2s);
+  for (const Ip ip : {1, 2, 3, 4}) site.host(ip).lend();
+  site.start(third);
+  expect_no_loss({old, third});
+
+  site.mend();
+  site.has_other_groups = true;
+  site.run_for(3s);
+  EXPECT_EQ(replicas_running(1), 0);
+  EXPECT_EQ(replicas_running(2), 0);
+  EXPECT_THAT(site.recover({third, third, next, true}).refusal, HasSubstr("--from"));
+  site.expect_sales(third, expect_recovery({third, third, next, true, "10"}, false));
+}
+
+TEST_F(Recover, ALateFenceStopsNoFounder) {
+  site.late_fences = 1;
+  site.start(next);
+  const Generation generation = expect_recovery({old, next}, true);
+  site.run_for(4s);
+  site.host(10).on_call({recovery::PutFence{recovery::hearsay(Generation{1}, third)}});
+  site.expect_sales(next, generation);
+}
+
+TEST_F(Recover, TwoFencedMachinesReturnWithTheRepeat) {
+  Recovering& command = until_it_says({old, {"0", "1", "2", "3", "14"}}, "Fencing");
+  set_side({2, 3, 4}, 1);
+  site.run_for(100ms);
+  command.fiber.reset();
+  site.mend();
+  site.run_for(2s);
+  ASSERT_EQ(replicas_running(0), 3);
+  expect_no_loss({old, old});
+}
+
+TEST_F(Recover, AMachineThatWasSilentJoinsWhenItBoots) {
+  cut_power({0});
+  const Site::Names names{"0", "1", "2", "3", "14"};
+  site.host("14", names).start();
+  const Generation generation = expect_recovery({old, names}, true);
+  site.host(0).start();
+  site.expect_sales(names, generation);
+}
+
+TEST_F(Recover, TheLowerOfTwoOperatorsGivesWay) {
+  site.start(next);
+  site.start(third);
+  const Recovering& first = until_it_says({old, next}, "Building");
+  const Recovering& second = site.begin({.plan = {old, third}, .clock_error = -1h});
+  site.await(first);
+  site.await(second);
+  EXPECT_THAT(first.refusal, HasSubstr("gives way"));
+  ASSERT_TRUE(second.was_lossless()) << second.refusal;
+  site.expect_sales(third, second.outcome->generation);
+}
+
+TEST_F(Recover, AnOldFileDoesNotLeadBackToAnOldGeneration) {
+  site.start(next);
+  expect_no_loss({old, next});
+  set_side({10, 11, 12, 13, 14}, 1);
+  site.start(third);
+  EXPECT_THAT(site.recover({old, third}).refusal, HasSubstr("--accept-loss"));
+  site.mend();
+  expect_no_loss({old, third});
+}
+
+// The parameter is how many changes each disk makes within that step.
+class RecoverPowerCut : public Recover, public testing::WithParamInterface<uint64_t> {
+ protected:
+  void cut_all_within(const std::string& step) {
+    const Site::Names names{"0", "1", "2", "13", "14"};
+    site.start(names);
+    Recovering& command = until_it_says({old, names}, step);
+    for (Host* host : site.hosts()) host->disk().fail_after(GetParam());
+    site.run_for(30ms);
+    command.fiber.reset();
+    for (Host* host : site.hosts()) host->cut_power();
+    for (Host* host : site.hosts()) host->start();
+    site.run_for(1s);
+    const Recovering& repeat = site.recover({old, names});
+    ASSERT_TRUE(repeat.was_lossless()) << repeat.refusal;
+    site.expect_sales(names, repeat.outcome->generation);
+  }
+};
+
+TEST_P(RecoverPowerCut, WhileFencingIsRepeatedWithoutLoss) { cut_all_within("Fencing"); }
+TEST_P(RecoverPowerCut, WhileFoundingIsRepeatedWithoutLoss) { cut_all_within("Starting the new"); }
+INSTANTIATE_TEST_SUITE_P(AfterChanges, RecoverPowerCut, testing::Range<uint64_t>(0, 60, 6));
+
+TEST(RecoverySeeds, Pass) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    EXPECT_EQ(run_recovery_seed(seed).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
+TEST(RecoverySeeds, AreRepeatable) {
+  EXPECT_EQ(run_recovery_seed(7).fingerprint, run_recovery_seed(7).fingerprint);
+}
+
+class RecoveryPlanted : public testing::TestWithParam<const char*> {};
+
+TEST_P(RecoveryPlanted, LosesASale) {
+  const PlantedBug bug(GetParam());
+  for (uint64_t seed = 1; seed <= 400; ++seed) {
+    if (run_recovery_seed(seed).violation.value_or("").starts_with("lost sale")) return;
+  }
+  FAIL() << "no seed has noticed it";
+}
+INSTANTIATE_TEST_SUITE_P(Bugs, RecoveryPlanted,
+                         testing::Values("fence_missing", "fence_forgotten", "quorum_of_fences",
+                                         "charter_ignored"),
+                         [](const auto& info) { return info.param; });
+
+}  // namespace
+}  // namespace tessera::sim
