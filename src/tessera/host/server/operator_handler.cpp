@@ -122,7 +122,9 @@ void OperatorHandler::dispatch(const admin::Request& request,
 
 void OperatorHandler::handle(const admin::GetStatus& /*request*/,
                              const Respond<admin::GetStatus>& respond) const {
-  respond({.value = status()});
+  const admin::Status now = status();
+  host_.board.publish(now);  // So /readyz agrees with a command that has just seen it ready.
+  respond({.value = now});
 }
 
 void OperatorHandler::handle(const admin::GetDigest& request,
