@@ -1,12 +1,13 @@
 """`tessera replace` while the group sells, and how callers find the group afterwards."""
 
+import os
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import scenario
 from machines import Machine, bring_up, sell, selling
-from rig import Cluster, Web, ip_of, port_of
+from rig import Cluster, Web, ip_of, port_of, roll_back
 from scenario import PATIENCE_S, eventually, promise, within
 
 HOLD = {"buyer": "7", "best": {"count": 1}}
@@ -139,7 +140,8 @@ def test_quiet_callers_with_an_old_file_find_a_group_whose_machines_are_all_new(
     replace_all(cluster, 1)
     cluster.processes["gateway", 8080].send_signal(signal.SIGCONT)
     promise(web("POST", holds, HOLD, key="after")[0] == 201, "the gateway has lost group 1")
-    cluster.sell("gala", 8, file=before, env={})  # It has no state directory, so it asks too.
+    unaware = os.environ | {"XDG_STATE_HOME": str(cluster.folder / "laptop")}
+    cluster.sell("gala", 8, file=before, env=unaware)
 
     # Now no machine of the old file runs, and only what the gateway has saved can help it.
     replace_all(cluster, 0)
@@ -147,6 +149,31 @@ def test_quiet_callers_with_an_old_file_find_a_group_whose_machines_are_all_new(
     cluster.stop(("gateway", 8080))
     web = cluster.gateway(file=before)
     promise(web("POST", holds, HOLD, key="restarted")[0] == 201, "the restart has lost the groups")
+
+
+def test_fenced_machines_show_the_way_and_a_caller_never_goes_back():
+    cluster, (old,) = selling(1)
+    before = old_file(cluster)
+
+    def start_gateway():
+        own = os.environ | {"XDG_STATE_HOME": str(cluster.folder / "web")}
+        return cluster.gateway("--call-timeout-ms", 2000, file=before, env=own)
+
+    sell(cluster, 3)
+    image = old.image()
+    new = start_successor(cluster, 0, 0).partition("=")[2]
+    eventually(lambda: "serving" in (cluster.folder / "site2-g0-r0.out").read_text(), "its start")
+    cluster("recover", "--group", 0, new)
+    web = start_gateway()
+    eventually(lambda: web("POST", "/v1/events/gala/holds", HOLD, key="1")[0] == 201, "a hold")
+
+    # The old generation is back as if it had never been fenced, and the new one is down.
+    cluster.stop()
+    roll_back(image, old.data, old.marks)
+    shutil.rmtree(os.environ["XDG_STATE_HOME"], ignore_errors=True)
+    bring_up(old)
+    web = start_gateway()
+    promise(web("POST", "/v1/events/evt_65536/holds", HOLD, key="2")[0] == 504, "it has gone back")
 
 
 def test_a_gateway_says_which_group_it_cannot_reach():

@@ -39,6 +39,7 @@ void Lookout::watch(const std::stop_token& stop) {
 void Lookout::ask() {
   atlas_.refresh();
   if (keys_.refresh()) endpoint_.set_keys(keys_.keys());
+  scout_.raise_generations();
   for (size_t group = 0; group < atlas_.group_count(); ++group) {
     const bool retired = atlas_.group(group).retired;
     if (!retired) scout_.ask_all(group);

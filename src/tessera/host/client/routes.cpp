@@ -41,10 +41,12 @@ net::Endpoint Routes::open_endpoint() {
           {.max_datagram_bytes = options.cluster.settings.max_datagram_bytes,
            .accepts = {sale ? KeyKind::kSaleReply : KeyKind::kOperatorReply},
            .loss = options.loss,
-           .on_stranger = [this](const net::Stranger& met) {
-             stranger_ = met;
-             stranger_heard_ = net::now();
-           }}};
+           .on_stranger =
+               [this](const net::Stranger& met) {
+                 stranger_ = met;
+                 stranger_heard_ = net::now();
+               },
+           .on_generation = [this](auto... /*which*/) { has_new_generation_ = true; }}};
 }
 
 class Routes::Route final : public Network, private Directory {
@@ -80,6 +82,14 @@ class Routes::Route final : public Network, private Directory {
 
   channel::Channel& channel() { return channel_; }
 
+  // Returns whether the group is in another generation than at the last call.
+  bool follow_generation() {
+    const Generation now = routes_.endpoint_.generation(group_);
+    if (std::exchange(generation_, now) == now) return false;
+    channel_.forget_members();
+    return true;
+  }
+
   bool retired = false;
 
  private:
@@ -93,6 +103,7 @@ class Routes::Route final : public Network, private Directory {
   GroupId group_;
   size_t datagram_bytes_;
   channel::Channel channel_;
+  Generation generation_ = routes_.endpoint_.generation(group_);
   bool has_sent_ = false;
   Instant unled_since_ = kNever;  // Its first send since a replica last named a leader.
   Instant doubt_due_ = kNever;
@@ -106,6 +117,7 @@ Routes::Routes(Options options, routing::Router::Listener listener)
       round_due_(net::now() + kRoundGap),
       routes_(atlas_.group_count()),
       router_(*this, std::move(listener)) {
+  scout_.raise_generations();
   atlas_.await_names();
 }
 
@@ -118,8 +130,17 @@ void Routes::start_new_run() {
   }
 }
 
+// Open calls go again at once, under their IDs, since the new generation has none of their bodies.
+void Routes::follow_generations() {
+  has_new_generation_ = false;
+  bool changed = false;
+  for (const auto& route : routes_) changed |= route && route->follow_generation();
+  if (changed) start_new_run();
+}
+
 void Routes::follow_changes(Instant now) {
   if (now >= refresh_due_) {
+    has_new_generation_ |= scout_.raise_generations();
     group_count();
     if (keys_.refresh()) endpoint_.set_keys(keys_.keys());
     refresh_due_ = now + kRefreshGap;
@@ -226,6 +247,7 @@ Instant Routes::poll(bool readable) {
     if (more) next = now;
   }
   if (now >= refresh_due_ || path_changes_ != endpoint_.path_changes()) follow_changes(now);
+  if (has_new_generation_) follow_generations();
   if (std::ranges::any_of(
           routes_, [](const auto& route) { return route && route->channel().needs_new_run(); })) {
     start_new_run();

@@ -41,6 +41,7 @@ class Routes final : private routing::Channels {
   net::Endpoint open_endpoint();
   void start_new_run();
   void follow_changes(Instant now);
+  void follow_generations();
   // Returns when to do so again.
   Instant ask_around(Instant now);
   // From the cluster file, or else as another group gave them, and then as they have moved.
@@ -58,6 +59,7 @@ class Routes final : private routing::Channels {
   std::map<GroupId, std::vector<std::string>> learnt_;
   routing::Router router_;
   Instant refresh_due_;
+  bool has_new_generation_ = false;
   uint64_t path_changes_ = 0;
   net::Stranger stranger_;
   Instant stranger_heard_ = Instant::min();

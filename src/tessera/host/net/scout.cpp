@@ -50,6 +50,15 @@ std::optional<GroupId> Scout::next_group(std::optional<GroupId> except) {
   return std::nullopt;
 }
 
+bool Scout::raise_generations() {
+  bool raised = false;
+  for (const Whereabouts& heard : gazetteer_.all()) {
+    raised |= heard.generation > endpoint_.generation(heard.group);
+    endpoint_.raise_generation(heard.group, heard.generation);
+  }
+  return raised;
+}
+
 bool Scout::hear(const Datagram& reply) {
   static const auto tag = static_cast<uint8_t>(wire::ClientNews(Whereabouts{}).index());
   wire::FeedbackHead feedback;
@@ -61,6 +70,19 @@ bool Scout::hear(const Datagram& reply) {
     if (Whereabouts heard; reader.get(heard)) gazetteer_.learn(heard);
   }
   return feedback.leader != kNoReplica;
+}
+
+std::vector<Bytes> answers_to_scout(const Datagram& datagram, ReplicaId from,
+                                    const Gazetteer& gazetteer) {
+  std::vector<Bytes> answers;
+  const auto message = decode<wire::ToReplica>(datagram.message);
+  const auto* ask = message ? std::get_if<wire::MembersAsk>(&*message) : nullptr;
+  if (ask == nullptr || !ask->known) return answers;
+  for (Whereabouts& heard : gazetteer.all()) {
+    if (!heard.is_news_to(*ask->known)) continue;
+    answers.push_back(encode(wire::ToClient{{from}, datagram.run, std::move(heard)}));
+  }
+  return answers;
 }
 
 }  // namespace tessera::net

@@ -22,6 +22,10 @@ class Scout {
   // Another group each time. Nothing if the cluster has no other.
   [[nodiscard]] std::optional<GroupId> next_group(std::optional<GroupId> except = {});
 
+  // Has the endpoint hear no generation below those that the gazetteer has. Returns whether that
+  // is news to it.
+  bool raise_generations();
+
   // Takes any reply to this endpoint, and is quick with those that are not for it. Returns whether
   // the sender hears a leader.
   bool hear(const Datagram& reply);
@@ -37,5 +41,9 @@ class Scout {
   uint64_t group_turn_;
   std::map<GroupId, uint64_t> replica_turns_;
 };
+
+// For a machine that runs no replica: what it can answer to that datagram, if it is a scout's.
+std::vector<Bytes> answers_to_scout(const Datagram& datagram, ReplicaId from,
+                                    const Gazetteer& gazetteer);
 
 }  // namespace tessera::net

@@ -90,6 +90,13 @@ class Hold final : private recovery::HolderPorts {
     if (os::machine_generation() != how_.machine_generation) throw MachineRestored();
     if (!over_ && admin::Responder::claims(datagram.message)) {
       responder_.on_datagram(datagram, net::now());
+    } else if (datagram.key == KeyKind::kSale || datagram.key == KeyKind::kOperator) {
+      const KeyKind key =
+          wire::Origin{datagram.from, datagram.key == KeyKind::kOperator}.reply_key();
+      for (const Bytes& answer :
+           net::answers_to_scout(datagram, options_.replica, *whereabouts_.gazetteer())) {
+        link_.send({&datagram.from, 1}, key, answer, {});
+      }
     }
   }
 
@@ -99,6 +106,8 @@ class Hold final : private recovery::HolderPorts {
     };
     if (const auto* call = std::get_if<recovery::Call>(&request)) {
       respond({encode(holder_.on_call(*call))});
+    } else if (const auto* where = std::get_if<admin::GetWhereabouts>(&request)) {
+      respond({encode(whereabouts_.gazetteer()->of(where->group))});
     } else if (const auto* open = std::get_if<admin::OpenBackup>(&request)) {
       founding_.source_of(*open).open(net::now(), encoded);
     } else if (const auto* read = std::get_if<admin::ReadBackup>(&request)) {
@@ -153,6 +162,10 @@ class Hold final : private recovery::HolderPorts {
       }
       mailbox_.post([done, answers = std::move(answers)] { done(answers); });
     });
+  }
+
+  void point_to(const recovery::Holding& ready) override {
+    whereabouts_.learn({options_.group, ready.lineage.generation, ready.log.history.membership});
   }
 
   bool is_here(const std::string& name) override {

@@ -73,6 +73,7 @@ void Whereabouts::gossip() {
   for (const auto& [group, heard] : told) gazetteer_->learn(heard);
   endpoint_.set_keys(keys_.keys());
   endpoint_.receive(1, [this](GroupId /*group*/, const Datagram& reply) { scout_.hear(reply); });
+  scout_.raise_generations();
   if (const std::optional<GroupId> other = scout_.next_group(options_.group))
     scout_.ask_one(*other);
   if (!led_) scout_.ask_all(options_.group);

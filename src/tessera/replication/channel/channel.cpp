@@ -249,6 +249,8 @@ void Channel::start_new_run(Run run) {
   parts_->flights.start_again();
 }
 
+void Channel::forget_members() { parts_->route.forget_members(); }
+
 const Traffic& Channel::traffic() const { return parts_->traffic; }
 
 }  // namespace tessera::channel

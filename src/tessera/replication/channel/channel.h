@@ -37,6 +37,8 @@ class Channel {
   [[nodiscard]] bool needs_new_run() const;
   // Its open calls go again in new bodies, under the IDs that they have.
   void start_new_run(Run run);
+  // The group has been recovered, so its log may have gone back, and its members with it.
+  void forget_members();
 
   [[nodiscard]] const Traffic& traffic() const;
 

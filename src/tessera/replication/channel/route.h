@@ -17,6 +17,7 @@ class Route {
   // False if it names no replica of this group.
   [[nodiscard]] bool hear(const wire::Feedback& feedback, Instant now);
   void on_members(const Membership& membership);
+  void forget_members() { members_ = founding_membership(size()); }
   // The members may have come from a machine that was out of date, so this asks the listed
   // addresses that they displaced.
   void doubt_members(Instant now);
