@@ -60,11 +60,10 @@ const uint8_t* KeyIndex::Shard::byte_with(size_t bit) const {
 }
 
 KeyIndex::Words KeyIndex::Shard::gather() const {
-  for (const auto& block : packed) prefetch(block.get(), 2 * kCacheLineBytes);
-  Words words;
-  words.reserve(packed.size() * kBlockWords + 1);
-  for (const auto& block : packed) words.insert(words.end(), block->begin(), block->end() - 1);
-  words.push_back(0);
+  for (const auto& block : packed) prefetch(block.get(), sizeof(Block));
+  Words words(packed.size() * kBlockWords + 1);
+  for (size_t at = 0; at < packed.size(); ++at)
+    std::copy_n(packed[at]->data(), kBlockWords, &words[at * kBlockWords]);
   return words;
 }
 
@@ -187,10 +186,17 @@ absl::InlinedVector<uint32_t, 2> KeyIndex::find(uint64_t hash) const {
   const size_t width = shard.width();
   const size_t kept_bits = shard.kept_bits();
   const uint64_t wanted = low >> shard.depth;
-  const size_t end = shard.starts[slot_of(hash) + 1] * width;
-  for (size_t at = shard.starts[slot_of(hash)] * width; at < end; at += width) {
+  const size_t first = shard.starts[slot_of(hash)];
+  constexpr size_t kBlockBits = 64 * kBlockWords;
+  const std::unique_ptr<Block>* block = shard.packed.data() + first * width / kBlockBits;
+  size_t at = first * width % kBlockBits;
+  for (size_t left = shard.starts[slot_of(hash) + 1] - first; left > 0; --left, at += width) {
+    if (at >= kBlockBits) [[unlikely]] {
+      at -= kBlockBits;
+      ++block;
+    }
     uint64_t kept = 0;  // An entry has at most 56 bits, so one load gets it.
-    std::memcpy(&kept, shard.byte_with(at), sizeof kept);
+    std::memcpy(&kept, reinterpret_cast<const uint8_t*>((*block)->data()) + at / 8, sizeof kept);
     kept >>= at % 8;
     if (low_bits(kept, kept_bits) == wanted) [[unlikely]]
       bundles.push_back(low_bits(kept, width) >> kept_bits);

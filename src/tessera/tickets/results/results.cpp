@@ -101,6 +101,11 @@ void Results::foresee_client(Claim& claim) {
   claim.client = &found->second;
   claim.client_moves = recorder_->client_moves_;
   prefetch(&claim.client->gaps_unread);
+  claim.client->seen.prefetch_gaps(claim.counter);
+}
+
+void Results::foresee_gaps(const Claim& claim) {
+  if (claim.client != nullptr) claim.client->seen.prefetch_newest_gap(claim.counter);
 }
 
 bool Results::confirm(Claim& claim) {

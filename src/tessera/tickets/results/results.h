@@ -38,11 +38,13 @@ class Results {
   // Follows a claim, before any other call. Without it the ID stays new.
   void keep(const Claim& claim, Stamp stamp, ByteView result);
 
-  // A quicker way to the claim of a request without an identity, in three steps. The first two are
-  // taken for a whole batch in turn, with Recorder::finish_foreseeing between them, and load into
-  // the cache what the third needs. That one is true only for a new ID. If not, `claim` must tell.
+  // A quicker way to the claim of a request without an identity. Each of the first three steps is
+  // taken for a whole batch in turn, with Recorder::finish_foreseeing after the first, and loads
+  // into the cache what the next needs. The last is true only for a new ID. If not, `claim` must
+  // tell.
   void foresee(const Request& request, Claim& claim);
   void foresee_client(Claim& claim);
+  static void foresee_gaps(const Claim& claim);
   [[nodiscard]] bool confirm(Claim& claim);
 
   // Whether a free-form key has an outcome. It may wait for the disk.

@@ -4,6 +4,8 @@
 #include <memory>
 #include <vector>
 
+#include "tessera/base/prefetch.h"
+
 namespace tessera::results {
 
 // The unused counters below a client's highest.
@@ -39,6 +41,15 @@ class Seen {
   void add(uint64_t counter) {
     if (counter - 1 != highest_) add_out_of_turn(counter);
     if (counter > highest_) highest_ = counter;
+  }
+
+  // These two load into the cache what a counter needs that comes out of turn, as many do while
+  // calls are shed. The second comes a while after the first.
+  void prefetch_gaps(uint64_t counter) const {
+    if (counter - 1 != highest_) prefetch(gaps_.get());
+  }
+  void prefetch_newest_gap(uint64_t counter) const {
+    if (counter - 1 != highest_ && gaps_) prefetch(gaps_->ranges.data() + gaps_->ranges.size());
   }
 
   [[nodiscard]] uint64_t highest() const { return highest_; }
