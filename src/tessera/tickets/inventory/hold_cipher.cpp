@@ -50,9 +50,8 @@ api::HoldId HoldCipher::id_of(api::EventId event, uint64_t number, Upcoming& upc
   return upcoming.ids[number - upcoming.first];
 }
 
-[[gnu::flatten, gnu::noinline, gnu::hot]] void HoldCipher::refill(api::EventId event,
-                                                                  uint64_t first,
-                                                                  Upcoming& upcoming) const {
+[[gnu::flatten, gnu::noinline]] void HoldCipher::refill(api::EventId event, uint64_t first,
+                                                        Upcoming& upcoming) const {
   std::array<Word, kLanes> words;
   for (size_t i = 0; i < kLanes; ++i) words[i] = {event, first + i};
   permute<kLanes, false>(aes_, words);

@@ -20,12 +20,16 @@ constexpr size_t kKeysPerChain = 4;
 auto first_at_least(const Period::Series& series, uint64_t counter) {
   const auto& records = series.records;
   if (records.empty() || counter > records.back().counter) return records.end();
-  if (counter <= records.front().counter) return records.begin();
-  // Counters are distinct and nearly dense, so the two ends leave little to search.
+  // Counters are distinct and nearly dense, so the two ends leave little to search. Most late
+  // requests are only just late, and for those the first end would be a needless cache miss.
+  constexpr size_t kJustLate = 32;
   const size_t at_most_after =
       std::min<uint64_t>(records.back().counter - counter, records.size() - 1) + 1;
-  const size_t at_most_before =
-      std::min<uint64_t>(counter - records.front().counter, records.size());
+  size_t at_most_before = records.size();
+  if (at_most_after > kJustLate) {
+    if (counter <= records.front().counter) return records.begin();
+    at_most_before = std::min<uint64_t>(counter - records.front().counter, records.size());
+  }
   return std::partition_point(records.end() - at_most_after, records.begin() + at_most_before,
                               [&](const auto& filed) { return filed.counter < counter; });
 }
