@@ -1,7 +1,7 @@
 # Making the apply thread's work smaller
 
 **Problem.** Apply is the ceiling of a group's rate, at about 590,000 requests a second, and the aim is 1,200,000.
-This step took what could go with no change to the wire, to stored bytes, to answers or to digests. It gained about a tenth, so **the aim is missed**. The designs for the rest are at the end.
+This step took what could go with no change to the wire, to stored bytes, to answers or to digests. It gained about a tenth, so **the aim is missed**. The designs for the rest are at the end, and [apply-once](apply-once.md) says what came of them.
 
 ## How it was measured
 
