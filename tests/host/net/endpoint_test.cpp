@@ -131,6 +131,32 @@ TEST_F(Generations, OperatorMessagesPassBetweenThemAndOthersStillFitThePath) {
   EXPECT_EQ(one.messages_sliced(), sliced + 1);
 }
 
+TEST_F(Endpoints, ARefusalNamesThePortAndCostsNoOtherDatagram) {
+  Endpoint sender = make();
+  Endpoint receiver = make();
+  // A connected socket holds its port, and refuses every other sender.
+  const Endpoint closed = make();
+  const std::array both{closed.socket().address(), receiver.socket().address()};
+  const sockaddr_in other = to_sockaddr(both[1]);
+  ASSERT_EQ(connect(closed.socket().fd(), reinterpret_cast<const sockaddr*>(&other), sizeof other),
+            0);
+  sender.socket().keep_errors(true);
+  std::vector<Bytes> messages;
+  for (uint8_t i = 0; i < 20; ++i) {
+    const Bytes& message = messages.emplace_back(1, i);
+    sender.send(0, std::span(both).first(1), KeyKind::kSale, {}, message);
+    if (i % 2 == 0) sender.flush();
+    sender.send(0, std::span(both).last(1), KeyKind::kSale, {}, message);
+    sender.flush();
+  }
+  EXPECT_EQ(take(receiver, messages.size()), messages);
+  EXPECT_EQ(sender.sent().failed, 0);
+  wait_readable(sender.socket().fd(), now() + 10s);
+  const std::vector<Address> refused = sender.socket().take_refusals();
+  ASSERT_FALSE(refused.empty());
+  EXPECT_EQ(refused, std::vector(refused.size(), both[0]));
+}
+
 TEST_F(Endpoints, WhatTheKernelWillNotSegmentGoesSingly) {
   Endpoint sender = make();
   Endpoint receiver = make();

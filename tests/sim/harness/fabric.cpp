@@ -72,11 +72,27 @@ void Fabric::carry(const PacketPtr& packet, Address to) {
   }
   if (random.chance(weather_.reorder)) arrival += random.between(0us, 10 * weather_.delay);
   deliver_at(arrival, packet, to.ip);
+  if (refusing_ && !receivers_.contains(to.ip)) send_refusal(*packet, to, arrival);
   if (random.chance(weather_.duplicate)) {
     deliver_at(arrival + random.between(0us, weather_.delay), packet, to.ip);
   }
   if (random.chance(weather_.replay))
     deliver_at(arrival + random.between(0us, weather_.latest_replay), packet, to.ip);
+}
+
+// It takes as long to come back, by which time the process may be running again.
+void Fabric::send_refusal(const Packet& packet, Address to, Instant arrival) {
+  const Ip sender = packet.from.ip;
+  if (!refusal_receivers_.contains(sender) || cuts_.contains({to.ip, sender}) ||
+      scheduler_.random().chance(weather_.loss)) {
+    return;
+  }
+  scheduler_.at(arrival + (arrival - scheduler_.now()), [=, this] { refuse(sender, to); });
+}
+
+void Fabric::refuse(Ip sender, Address to) {
+  const auto found = refusal_receivers_.find(sender);
+  if (found != refusal_receivers_.end()) found->second(to);
 }
 
 void Fabric::deliver_at(Instant when, const PacketPtr& packet, Ip to) {
@@ -122,7 +138,10 @@ Address Socket::client_address(Run run, bool is_operator, Address reported) cons
   return is_operator || heard == web_hosts_.end() ? reported : heard->second;
 }
 
-Socket::~Socket() { fabric_.receivers_.erase(address_.ip); }
+Socket::~Socket() {
+  fabric_.receivers_.erase(address_.ip);
+  fabric_.refusal_receivers_.erase(address_.ip);
+}
 
 void Socket::send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) {
   Packet packet{address_, key, run_, {}, fabric_.scheduler_.now()};

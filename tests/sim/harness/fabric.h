@@ -75,6 +75,11 @@ class Fabric {
   void add_to_site(Ip machine) { site_.insert(machine); }
   // What senders know of the path to this machine. A filter must model the slices.
   void set_datagram_bytes(Ip machine, size_t bytes) { datagram_bytes_[machine] = bytes; }
+  // From now on, a machine without a process refuses what replicas send it. Otherwise it is silent,
+  // as one without power or behind a firewall.
+  void let_machines_refuse() { refusing_ = true; }
+  // Tells the process on `sender` that `to` has refused a datagram, whether or not that is true.
+  void refuse(Ip sender, Address to);
   // A wide link carries what is queued at once.
   void widen_all();
 
@@ -114,12 +119,15 @@ class Fabric {
   void carry(const PacketPtr& packet, Address to);
   void deliver_at(Instant when, const PacketPtr& packet, Ip to);
   void deliver(const PacketPtr& packet, Ip to);
+  void send_refusal(const Packet& packet, Address to, Instant arrival);
 
   Scheduler& scheduler_;
   size_t max_datagram_bytes_;
   Weather weather_;
   Filter filter_;
   std::map<Ip, Receiver> receivers_;
+  std::map<Ip, std::function<void(Address)>> refusal_receivers_;
+  bool refusing_ = false;
   std::set<std::pair<Ip, Ip>> cuts_;
   std::map<std::pair<Ip, Address>, Link> links_;
   std::map<Ip, Inlet> inlets_;
@@ -147,6 +155,9 @@ class Socket final : public Network {
     return known != fabric_.datagram_bytes_.end() ? known->second : kMaxDatagramBytes;
   }
   [[nodiscard]] Address client_address(Run run, bool is_operator, Address reported) const override;
+  void on_refusal(std::function<void(Address)> receiver) {
+    fabric_.refusal_receivers_[address_.ip] = std::move(receiver);
+  }
   void set_run(Run run) { run_ = run; }
   // `watcher` sees each datagram as it is sent.
   void watch(std::function<void(const Packet&)> watcher) { watcher_ = std::move(watcher); }

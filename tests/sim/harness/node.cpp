@@ -55,6 +55,8 @@ class Node::Server final : private Observer {
                 around_.settings, {socket_, file_, log, machine, machine, *this, {}, &spill},
                 std::move(found.recovery), around_.scheduler.now()) {
     if (!node.diverged_.empty()) replica.stay_stopped(node.diverged_);
+    socket_.on_refusal(
+        [this](Address to) { process.post([this, to] { replica.on_refused(to); }); });
     socket_.watch([this](const Packet& packet) {
       around_.oracle.sent(life_, packet);
       process.spend(node_.paces_.per_datagram);

@@ -191,6 +191,7 @@ Outcome run_seed(uint64_t seed, int verbosity, const Hardship& hardship) {
   try {
     World world(setup, draw_workload(random, hardship.clocks));
     for (const ReplicaId id : world.all()) world.node(id).paces().most_sync = hardship.slow_syncs;
+    if (seed % 2 == 1) world.fabric().let_machines_refuse();
     if (hardship.spills) give_room_to_spill(world, seed);
     if (hardship.narrow_links) narrow_some_links(world, seed);
     play(world, random, hardship);

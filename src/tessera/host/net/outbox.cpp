@@ -116,7 +116,7 @@ void Outbox::count_refusal(const msghdr& refused, size_t datagrams) {
   const Address to{ntohl(name->sin_addr.s_addr), ntohs(name->sin_port)};
   if (errno == EMSGSIZE) {
     if (std::ranges::count(narrow_routes_, to) == 0) narrow_routes_.push_back(to);
-  } else if (errno != EAGAIN && errno != ENOBUFS) {
+  } else if (errno != EAGAIN && errno != ENOBUFS && errno != ECONNREFUSED) {
     sent_.failed += datagrams;
     sent_.failed_to = to;
     sent_.failed_errno = errno;
@@ -152,6 +152,7 @@ void Outbox::send_trains() {
   lay_out();
   std::optional<Descriptor> twin;
   size_t twin_from = SIZE_MAX;
+  size_t tried_again = SIZE_MAX;
   for (size_t next = 0; next < headers_.size();) {
     const int fd = twin ? twin->get() : socket_.fd();
     const int count = sendmmsg(fd, &headers_[next], headers_.size() - next, 0);
@@ -165,9 +166,12 @@ void Outbox::send_trains() {
       ++sent_.detours;
       continue;
     }
+    // The error may be an earlier datagram's, which is told once. See Socket::keep_errors.
+    const bool dropped = full || errno == ENOBUFS;
+    if (!dropped && std::exchange(tried_again, next) != next) continue;
     const Train& train = trains_[next];
     const msghdr& refused = headers_[next++].msg_hdr;
-    if (!full && train.count > 1) {
+    if (!dropped && train.count > 1) {
       send_singly(fd, refused, train.segment);
     } else {
       count_refusal(refused, train.count);

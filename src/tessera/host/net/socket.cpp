@@ -1,6 +1,7 @@
 #include "tessera/host/net/socket.h"
 
 #include <ifaddrs.h>
+#include <linux/errqueue.h>
 #include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
@@ -178,6 +179,32 @@ Socket::Socket(Address local, size_t buffer_bytes, const Socket* predecessor)
 }
 
 void Socket::time_arrivals() { set_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1); }
+
+void Socket::keep_errors(bool on) { set_option(fd(), IPPROTO_IP, IP_RECVERR, on ? 1 : 0); }
+
+std::vector<Address> Socket::take_refusals() {
+  // A flood of errors must not hold up the caller. The rest keep the socket ready.
+  constexpr int kMostAtOnce = 64;
+  std::vector<Address> refused;
+  for (int taken = 0; taken < kMostAtOnce; ++taken) {
+    sockaddr_in to{};
+    alignas(cmsghdr) std::array<uint8_t, 256> control{};
+    msghdr header{.msg_name = &to,
+                  .msg_namelen = sizeof to,
+                  .msg_control = control.data(),
+                  .msg_controllen = control.size()};
+    if (recvmsg(fd(), &header, MSG_ERRQUEUE) < 0) break;
+    for (cmsghdr* item = CMSG_FIRSTHDR(&header); item != nullptr;
+         item = CMSG_NXTHDR(&header, item)) {
+      if (item->cmsg_level != IPPROTO_IP || item->cmsg_type != IP_RECVERR) continue;
+      sock_extended_err error{};
+      std::memcpy(&error, CMSG_DATA(item), sizeof error);
+      if (error.ee_errno == ECONNREFUSED)
+        refused.push_back({ntohl(to.sin_addr.s_addr), ntohs(to.sin_port)});
+    }
+  }
+  return refused;
+}
 
 bool Socket::receive(size_t max_reads, Handler handle) {
   // A thread's sockets share one landing, so a thousand clients cost no more memory than one. A

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 
 #include <optional>
+#include <vector>
 
 #include "tessera/base/bytes.h"
 #include "tessera/host/net/poll.h"
@@ -40,6 +41,11 @@ class Socket {
   Socket(Address local, size_t buffer_bytes, const Socket* predecessor = nullptr);
 
   void time_arrivals();
+  // While this is on, the kernel queues the errors that other hosts send back. The socket polls as
+  // POLLERR until take_refusals has emptied that queue, and each error fails one send or receive.
+  void keep_errors(bool on);
+  // Where datagrams went that were refused, because no process has that port.
+  std::vector<Address> take_refusals();
   // Takes waiting datagrams, with at most `max_reads` system calls of up to 1 MiB each. Returns
   // whether more may be waiting.
   bool receive(size_t max_reads, Handler handle);

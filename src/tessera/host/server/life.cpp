@@ -57,6 +57,7 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
 }
 
 Life::~Life() {
+  link_.keep_errors(false);
   host_.disk.set_sync_delay({});  // Or the log would wait for an injected hang.
   machine_.stop();                // Jobs may point into the replica.
 }
@@ -115,6 +116,7 @@ void Life::run(bool may_strand) {
 
 void Life::serve(bool may_strand) {
   net::sharpen_timers();
+  link_.keep_errors(true);
   hasten();
   machine_.on_apply_thread([this] {
     hasten();
@@ -130,7 +132,7 @@ void Life::serve(bool may_strand) {
   Instant publish_at{};
   Instant read_by{};
   for (bool reads_bodies = false;;) {
-    const Instant due = turn(reads_bodies, control.revents != 0);
+    const Instant due = turn(reads_bodies, control.revents != 0, (data.revents & POLLERR) != 0);
     const Instant now = net::now();
     if (now >= stop_by || (stop_by != kNever && replica_.drained())) return;
     if (now >= publish_at) {
@@ -171,7 +173,7 @@ Instant Life::tell_time() {
   return now;
 }
 
-Instant Life::turn(bool data_ready, bool control_ready) {
+Instant Life::turn(bool data_ready, bool control_ready, bool errors_ready) {
   const Instant now = net::now();
   const Instant replicas_now = tell_time();
   const auto deliver = [this, now](const Datagram& datagram) {
@@ -182,6 +184,9 @@ Instant Life::turn(bool data_ready, bool control_ready) {
       replica_.on_datagram(datagram);
     }
   };
+  // These would fail a read. They count after the statuses, which their sender sent before it
+  // ended.
+  const auto refusals = errors_ready ? link_.take_refusals() : std::vector<Address>();
   // Bodies come first, so that an entry finds the bodies that arrived before it.
   bodies_left_ = data_ready && link_.receive(Link::Port::kData, deliver);
   if (control_ready) {
@@ -192,6 +197,7 @@ Instant Life::turn(bool data_ready, bool control_ready) {
     });
   }
   yield_to_later_generation(link_);
+  for (const Address to : refusals) replica_.on_refused(to);
   mailbox_.run_tasks();
 
   // Before it applies a successor's claim, or its mover would claim the move back.

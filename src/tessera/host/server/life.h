@@ -42,7 +42,7 @@ class Life final : private Observer {
   // The replica has a clock of its own, by which a suspension of the machine is a pause.
   Instant tell_time();
   // Returns when the next one is due.
-  Instant turn(bool data_ready, bool control_ready);
+  Instant turn(bool data_ready, bool control_ready, bool errors_ready);
   // For each thread that requests wait for.
   void hasten() const;
   void check_state_files() const;

@@ -171,6 +171,7 @@ void Link::listen_on(uint32_t ip) {
     net::Socket control(control_of(home), kControlBufferBytes, &control_.socket());
     overflow_offset_ = overflows();
     data.time_arrivals();
+    data.keep_errors(keeps_errors_);
     control.time_arrivals();
     data_.socket() = std::move(data);
     control_.socket() = std::move(control);

@@ -40,6 +40,9 @@ class Link final : public Network {
   [[nodiscard]] const std::optional<Later>& later_generation() const { return later_; }
   // Takes a bounded batch. Returns whether more may be waiting.
   bool receive(Port port, Handler handle);
+  // As in net::Socket, for the data socket.
+  void keep_errors(bool on) { data_.socket().keep_errors(keeps_errors_ = on); }
+  std::vector<Address> take_refusals() { return data_.socket().take_refusals(); }
   // Forgets what came while nobody was reading.
   void discard_waiting();
 
@@ -80,6 +83,7 @@ class Link final : public Network {
   uint64_t path_changes_ = 0;
   std::optional<Later> later_;
   bool bound_ = true;
+  bool keeps_errors_ = false;
   std::optional<uint32_t> refused_ip_;
   uint64_t failed_sends_ = 0;
   Instant failure_warning_due_;

@@ -51,14 +51,37 @@ void Node::set_vote(Term term, ReplicaId voted_for) {
   vote_written_ = vote_written_.value_or(context.now);
 }
 
+// A refusal says that the leader's process has ended. It is not authenticated, so the leader must
+// also have missed a heartbeat, and it only brings forward the election that silence would cause.
+Duration Node::patience() const {
+  const Settings& settings = parts_.context.settings;
+  const bool ended = last_leader_ != kNoReplica && parts_.roster[last_leader_].refused;
+  return ended ? std::min(settings.heartbeat * 8 / 5, settings.election_timeout)
+               : settings.election_timeout;
+}
+
 // Replicas time out in turn, starting after the last leader, so that votes are seldom split.
+Duration Node::turn_after(Duration timeout) const {
+  const peers::Context& context = parts_.context;
+  const size_t after = last_leader_ == kNoReplica ? context.size() : last_leader_ + 1;
+  const size_t turn = (context.id + context.size() - after) % context.size();
+  return timeout + turn * timeout / 10;
+}
+
+// Only the first try comes early. If that fails, the usual timer runs.
+Instant Node::election_due() const {
+  const peers::Context& context = parts_.context;
+  const bool early = context.leader != kNoReplica && gave_way_ == kNever &&
+                     patience() < context.settings.election_timeout;
+  const Instant due = early ? leader_heard_ + turn_after(patience()) : kNever;
+  return std::max(std::min(due, election_due_), disks_due_);
+}
+
 void Node::restart_timer() {
   peers::Context& context = parts_.context;
   const Duration timeout = context.settings.election_timeout;
-  const size_t after = last_leader_ == kNoReplica ? context.size() : last_leader_ + 1;
-  const size_t turn = (context.id + context.size() - after) % context.size();
   const Duration jitter = context.leader == kNoReplica ? timeout / 2 : timeout / 32;
-  election_due_ = context.now + timeout + turn * timeout / 10 + context.random_up_to(jitter);
+  election_due_ = context.now + turn_after(timeout) + context.random_up_to(jitter);
   // No word that a candidate has won can come before this replica's vote has got there.
   if (vote_to_send_) {
     election_due_ += std::min(parts_.roster.paths().round_trip(voted_for_), 2 * timeout);
@@ -194,8 +217,7 @@ void Node::on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask) {
   const Reach end(ask.last_term, ask.last);
   if (end < log.end() || (probation_ && !probation_->allows(end))) return;
   if (ask.trial) {
-    const bool led = leader() != nullptr ||
-                     leader_heard_ > context.now - context.settings.election_timeout * 3 / 4;
+    const bool led = leader() != nullptr || leader_heard_ > context.now - patience() * 3 / 4;
     // With a hung disk it could not follow this with a vote, and would only prop up a loser.
     if (led || !log.vote_synced()) return;
     // It would never hear this replica, unless its log undid the entry that replaces it.
@@ -336,7 +358,7 @@ void Node::poll_election() {
     const auto [candidate, run] = *std::exchange(vote_to_send_, {});
     parts_.post.to_sender(candidate, wire::Vote{false, context.term, run, ballot()});
   }
-  if (context.due(std::max(election_due_, disks_due_))) {
+  if (context.due(election_due())) {
     context.leader = kNoReplica;
     const Duration retry = context.settings.election_timeout / 4;
     election_due_ = context.now + retry + context.random_up_to(retry);

@@ -71,6 +71,11 @@ class Node {
   void become(const char* reason, Args&... args);
   void announce(const char* reason);
   void set_vote(Term term, ReplicaId voted_for);
+  // How long the last leader may be silent before it is taken for gone.
+  [[nodiscard]] Duration patience() const;
+  // When this replica's turn to stand comes, in a silence that is given `timeout`.
+  [[nodiscard]] Duration turn_after(Duration timeout) const;
+  [[nodiscard]] Instant election_due() const;
   void restart_timer();
   void ask_for_votes(bool trial);
   void give_way(ReplicaId rival, const wire::VoteAsk& ask);

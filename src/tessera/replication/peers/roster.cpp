@@ -122,6 +122,7 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     next.heard = Instant::min();
   }
   next.arrived = context_.now;
+  next.refused = false;
   next.run = run;
   next.header = header;
   next.status = status;
@@ -157,6 +158,12 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     commit_moved_ = context_.now - paths_.queue_from(header.from);
   }
   return true;
+}
+
+void Roster::on_refused(Address to) {
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (id != context_.id && to == control_of(address(id))) peers_[id].refused = true;
+  }
 }
 
 void Roster::compare_keys() {

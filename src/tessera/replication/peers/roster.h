@@ -23,6 +23,7 @@ struct Peer {
   bool answers = false;   // Its status echoes one of this run's, so it is no older than this run.
   Duration round_trip{};  // By that echo, or zero without one.
   bool from_a_pause = false;  // Its status may have waited here through one.
+  bool refused = false;       // Since its last status, its host has said that nobody has its port.
 
   // Its echo shows that it was sent within the last few seconds.
   [[nodiscard]] bool is_recent() const {
@@ -45,6 +46,8 @@ class Roster {
   // False for a report that is out of date, or comes from a machine that has been replaced.
   bool hear(const wire::PeerHeader& header, Run run, const wire::Status& status,
             Address source = {});
+  // The host of this address has refused a datagram. Anybody can forge that word.
+  void on_refused(Address to);
   // Fills in the clock readings of this replica's next status.
   void stamp(wire::Status& status);
   // Works out healthy() and failing() anew.

@@ -404,6 +404,8 @@ void Replica::on_datagram(const Datagram& datagram) {
   if (!understood) ++parts.context.counters.malformed;
 }
 
+void Replica::on_refused(Address to) { parts_->roster.on_refused(to); }
+
 void Replica::on_synced(WriteId write, Duration mark_wait) {
   parts_->node.on_synced(write, mark_wait);
   parts_->keeping.on_synced(write);

@@ -91,6 +91,8 @@ class Replica {
   // `now` should run on through a suspension.
   void set_time(Instant now, UnixMs wall_clock);
   void on_datagram(const Datagram& datagram);
+  // The host of `to` has refused a datagram, since no process has that port.
+  void on_refused(Address to);
   // Every record up to this one is durable. The last `mark_wait` of the time that it took was the
   // mark's.
   void on_synced(WriteId write, Duration mark_wait = {});

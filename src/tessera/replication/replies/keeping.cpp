@@ -66,8 +66,12 @@ void Keeping::on_wanted(const consensus::EntryPtr& entry, uint64_t bodies) {
   for_each_body(bodies & all_bodies(entry->bodies.size()) & ~copies.undertaken, [&](size_t i) {
     const wire::BodyRef& body = entry->bodies[i];
     if (body.shape.extra_size == 0) return;
+    // With a zone lost, one spare may be too few.
+    const bool lacks_two =
+        std::popcount<ReplicaSet>(body.shape.keepers & ~roster_.failing()) + size_t{2} <=
+        context_.membership.quorum();
     if (everyone || contains(body.shape.keepers, context_.id) ||
-        (first_spare(body) && (orphaned & bit(i)) != 0)) {
+        ((first_spare(body) || lacks_two) && (orphaned & bit(i)) != 0)) {
       mine |= bit(i);
     } else if (first_spare(body) &&
                (spare_bytes_ >= 0 || context_.now >= copies.first_wanted + kLongWait)) {
