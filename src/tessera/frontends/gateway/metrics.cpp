@@ -35,7 +35,8 @@ std::string traffic_text(const channel::Traffic& sent) {
                 "Those whose payloads went to fewer than all", sent.bodies_thinned) +
          single("tessera_gateway_bodies_relayed_total", "Those sent through a follower",
                 sent.bodies_relayed) +
-         single("tessera_gateway_probes_total", "Questions about late answers", sent.probes) +
+         single("tessera_gateway_probes_total", "Questions about late answers",
+                sent.probes + sent.nudges) +
          single("tessera_gateway_sent_bytes_total", "Bytes sent to all replicas", sent.bytes) +
          single("tessera_gateway_extra_bytes_total", "Those in probes and in batches sent again",
                 sent.extra_bytes);

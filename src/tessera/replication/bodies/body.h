@@ -55,6 +55,7 @@ struct Search {
   ReplicaSet tried = 0;          // In this round.
   Instant due = kNever;
   Instant asked_at;
+  Instant suspected;  // When the bytes should have reached the socket.
 };
 
 struct Body {

@@ -95,8 +95,9 @@ void Intake::on_offer(const wire::BodyKey& key) {
   if (!body) body = pool_.find(key);
   if (!body || body->queued) return;
   TESSERA_MARK("leader learns of a body from a follower");
-  // It may just be queued. To fetch all such bodies would double the bytes into a slow leader.
-  repair_.overdue(body);
+  // Word of it has come by a longer way. But the rest of a body that has begun to arrive may just
+  // be queued, and to fetch all such bodies would double the bytes into a slow leader.
+  body->known() ? repair_.overdue(body) : repair_.overtaken(body);
 }
 
 void Intake::on_named(const BodyPtr& body) {

@@ -15,6 +15,7 @@ constexpr size_t kMaxWantBytes = wire::kMaxBodyKeyBytes + 1 + 10 * wire::kMaxRan
 constexpr size_t kUnknownBodyBytes = 16 * kKiB;
 // Spans the lulls while entries, or a peer, are waited for.
 constexpr Duration kStarvedLasts = 300ms;
+constexpr Duration kServingTime = 300us;
 constexpr Duration kMinGrace = 100us;
 constexpr Duration kMaxGrace = 30ms;
 // Between rounds of a search that finds nothing.
@@ -38,8 +39,12 @@ std::pair<Rank, Index> place(const BodyPtr& body) {
 
 }  // namespace
 
+// A question or its answer may be lost too, and every later entry may be waiting for it.
 Duration Repair::timeout(ReplicaId peer) const {
-  return std::max(timeout(), peer != kNoReplica ? roster_.paths().distance(peer) * 5 / 4 : 0us);
+  if (peer == kNoReplica) return timeout();
+  const peers::Paths& paths = roster_.paths();
+  return std::max(std::min(paths.reply_time(peer) + kServingTime, timeout()),
+                  paths.distance(peer) * 5 / 4);
 }
 
 bool Repair::wants_extra(const Body& body) const {
@@ -79,11 +84,11 @@ void Repair::list(const BodyPtr& body, Instant due, bool on_suspicion) {
   if (!search.listed) {
     search = {};
     if (satisfied(*body) || (body->names == 0 && listed_.size() >= kMaxOptionalSearches)) return;
-    search = {.listed = true, .on_suspicion = on_suspicion, .due = due};
+    search = {.listed = true, .on_suspicion = on_suspicion, .due = due, .suspected = due};
     listed_.push_back(body);
   } else if (search.tries == 0 && search.on_suspicion) {
     search.on_suspicion = on_suspicion;
-    search.due = due;
+    search.due = search.suspected = due;
   }
   next_due_ = std::min(next_due_, search.due);
 }
@@ -224,6 +229,10 @@ Repair::Load Repair::review() {
     if (!search.listed) return true;
     // The wait may have been set by a round trip that has since proved far too long.
     search.due = std::min(search.due, context_.now + timeout(search.asked) + kLongestBackoff);
+    // Peers' messages overtake the bodies in the socket. To fetch those would double the work of a
+    // replica that has too much already.
+    if (search.on_suspicion && search.tries == 0)
+      search.due = std::max(search.due, search.suspected + paths.socket_backlog());
     if (search.client_asked) {
       search.client_asked =
           context_.now < search.asked_at + timeout() ||

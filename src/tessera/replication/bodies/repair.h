@@ -15,6 +15,8 @@ class Repair {
   void lost(const BodyPtr& body) { list(body, context_.now, false); }
   // Bytes are missing, but may be on their way from the client.
   void overdue(const BodyPtr& body) { list(body, context_.now + grace_, true); }
+  // The same, if they can be nowhere but in this replica's socket.
+  void overtaken(const BodyPtr& body) { list(body, context_.now, true); }
   // The client's own datagram came, whether or not peers had been asked.
   void came_from_client(Body& body);
   // The client has sent these bytes again, and they are in the pool.

@@ -94,6 +94,9 @@ void Channel::Parts::submit_to_relay(Flight& flight, uint64_t sequence, wire::De
   relay_builder.clear();
   route.send_encoded(only(flight.relay), flight.body);
   ++traffic.bodies_relayed;
+  // Only its reply can show that the path to a silent relay works again.
+  const ReplicaSet silent = route.silent() & credit.grant().open & ~credit.grant().failing;
+  if (silent != 0) traffic.extra_bytes += route.send(silent, wire::Probe{});
 }
 
 void Channel::Parts::send_body(size_t most_bytes, ReplicaId relay, Instant now) {
@@ -207,7 +210,7 @@ void Channel::on_datagram(const Datagram& datagram, Instant now) {
   } else if (const auto* missing = std::get_if<wire::BodyMissing>(&message.news)) {
     parts.flights.on_missing(from, *missing, now);
   } else if (const auto* gone = std::get_if<wire::BodyGone>(&message.news)) {
-    parts.flights.on_gone(*gone, now);
+    parts.flights.on_gone(from, *gone, now);
   } else if (const auto* dropped = std::get_if<wire::ParcelGone>(&message.news)) {
     parts.flights.on_parcel_gone(from, *dropped);
   } else if (const auto* membership = std::get_if<Membership>(&message.news)) {

@@ -89,16 +89,6 @@ void Credit::on_ended(size_t charge, bool answered) {
   if (!answered) return;
   answered_ = true;
   answered_bytes_ += charge;
-  tenths_of_repeats_ = std::min(tenths_of_repeats_ + 1, 30);
-}
-
-bool Credit::take_repeat(Instant now) {
-  // After a repeat that brought no word, lateness is no sign of loss.
-  if (heard_ < repeated_ || (tenths_of_repeats_ < 10 && repeated_ > now - 2 * kGrantLife))
-    return false;
-  repeated_ = now;
-  tenths_of_repeats_ = std::max(tenths_of_repeats_ - 10, 0);
-  return true;
 }
 
 std::optional<Duration> Credit::shed_after(bool shedding, Instant now) const {

@@ -34,8 +34,6 @@ class Credit {
   [[nodiscard]] bool may_resend(Instant now) const {
     return (live(now) || reserve_bytes_ > 0) && now >= resends_paid_;
   }
-  // Takes one of the early repeats that answers earn, a tenth each. One a second is free.
-  [[nodiscard]] bool take_repeat(Instant now);
 
   [[nodiscard]] const wire::Grant& grant() const { return grant_; }
   [[nodiscard]] bool live(Instant now) const { return now < live_until_; }
@@ -84,8 +82,6 @@ class Credit {
   size_t answered_bytes_ = 0;  // Fading, so that it is what was answered in wire::kRelayQueue.
   bool answered_ = true;       // Since the last send.
   Instant resends_paid_ = Instant::min();
-  int tenths_of_repeats_ = 0;
-  Instant repeated_ = Instant::min();
 };
 
 }  // namespace tessera::channel

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
+
 #include "tessera/replication/channel/backlog.h"
 #include "tessera/replication/channel/pull.h"
+#include "tessera/replication/channel/traffic.h"
 
 namespace tessera::channel {
 
@@ -19,7 +22,10 @@ struct Flight {
   Instant touched;  // When it was sent, or when a piece of an answer last came.
   // If it went to a relay, `body` is the whole Submit.
   ReplicaId relay = kNoReplica;
-  Instant repeat_due = kNever;  // Of that Submit, or of the ask for a parcel.
+  Instant pull_due = kNever;  // When the round of a parcel is taken for lost.
+  Instant nudge_due = kNever;
+  Instant nudged;
+  uint8_t nudges = 0;  // Since it was last sent, or a piece of its answer came.
   bool answered_in_part = false;
   bool resent = false;
   std::vector<Pull> parcels;  // In the order in which they began.
@@ -33,6 +39,9 @@ struct Flight {
   [[nodiscard]] size_t size() const { return std::max<size_t>(body.size(), piece.shape().size()); }
   // With its extra, to be sent again.
   ByteView whole_body();
+  void count_resent(Traffic& traffic) {
+    if (!std::exchange(resent, true)) ++traffic.bodies_resent;
+  }
   // The one parcel to ask for, or null. Several replicas may be offering the same answers.
   [[nodiscard]] Pull* pulled();
   // Whether a piece has come so lately that the rest is worth more than a new start.
@@ -45,5 +54,8 @@ struct Flight {
   [[nodiscard]] Instant due(const OpenCall& call) const;
   void answer(ByteView parcel, uint8_t format, Stages stages, Backlog& backlog);
 };
+
+// By their sequence numbers.
+using FlightMap = std::map<uint64_t, Flight>;
 
 }  // namespace tessera::channel

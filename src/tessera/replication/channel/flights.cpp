@@ -10,10 +10,6 @@ namespace {
 
 // By then a failover would be over. Few replicas may be able to answer, so all are asked.
 constexpr Duration kLongWait = 400ms;
-// For this long, a relay's word of its usual wait is to be trusted.
-constexpr Duration kFreshWord = 100ms;
-// A copy of a smaller send costs less than a probe and its answer.
-constexpr size_t kCheapBytes = 512;
 
 }  // namespace
 
@@ -37,13 +33,13 @@ void Flights::add(uint64_t sequence, Flight flight, Instant now) {
   if (std::exchange(idle_, false)) waiting_since_ = now;
   flight.sent = flight.touched = now;
   flight.open_calls = flight.calls.size();
-  if (flight.relay != kNoReplica) repeat_at(flight, now + relay_wait_ + timing_.whole_path());
+  nudges_.on_sent(flight, now);
   flights_.emplace_hint(flights_.end(), sequence, std::move(flight));
 }
 
-void Flights::repeat_at(Flight& flight, Instant due) {
-  flight.repeat_due = due;
-  repeat_due_ = std::min(repeat_due_, due);
+void Flights::pull_at(Flight& flight, Instant due) {
+  flight.pull_due = due;
+  pull_due_ = std::min(pull_due_, due);
 }
 
 void Flights::release_answered(Flight& flight) {
@@ -52,22 +48,19 @@ void Flights::release_answered(Flight& flight) {
   credit_.on_ended(std::exchange(flight.charge, charge) - charge, false);
 }
 
-void Flights::count_resent(Flight& flight) {
-  if (!std::exchange(flight.resent, true)) ++traffic_.bodies_resent;
-}
-
 Flights::Map::iterator Flights::retire(Map::iterator found) {
   Flight& flight = found->second;
   if (flight.open_calls > 0) {
     TESSERA_MARK("requests packed again");
-    count_resent(flight);
+    flight.count_resent(traffic_);
     for (OpenCall& call : flight.calls) {
       if (call.open()) backlog_.put_back(std::move(call));
     }
   }
   credit_.on_ended(flight.charge, flight.answered_in_part);
   idle_ = flight.answered_in_part && flights_.size() == 1;
-  if (flights_.size() == 1) repeat_due_ = kNever;
+  if (flights_.size() == 1) pull_due_ = kNever;
+  nudges_.on_ended(flight, flight.answered_in_part);
   return flights_.erase(found);
 }
 
@@ -93,25 +86,31 @@ void Flights::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView
   // After a repeat or an outage, nothing says how much of the wait was spent on the way.
   const bool plain = !flight.resent && flight.sent > credit_.outage_heard();
   if (!flight.answered_in_part && flight.parcels.empty() && (plain || inside > wait / 2)) {
-    timing_.on_answer(wait, Duration(stages[Stage::kTrips]), now);
+    // One lost answer must not make the client slower to notice the next.
+    const Duration usual = wait - std::min(Duration(stages[Stage::kResend]), wait / 2);
+    timing_.on_answer(usual, Duration(stages[Stage::kTrips]), now);
   }
-  waiting_since_ = flight.touched = now;
+  waiting_since_ = now;
   const size_t open_before = flight.open_calls;
   flight.take(from, piece, bytes, stages, backlog_, now);
   if (flight.open_calls == 0) {
     retire(found);
     return;
   }
+  // A replica that only repeats the answers that have come must not put off the asking for the
+  // rest.
+  if (flight.open_calls < open_before || piece.digest) flight.touched = now;
   if (flight.open_calls < open_before) release_answered(flight);
   Pull* parcel = flight.pulled();
+  nudges_.on_piece(flight, now);
   if (flight.parcels.empty()) {
-    flight.repeat_due = kNever;
+    flight.pull_due = kNever;
   } else if (parcel != nullptr && parcel->round_is_over()) {
     pull(piece.sequence, flight, *parcel, now);
-  } else if (parcel != nullptr && ((parcel->heard() == now && parcel->round_has_begun()) ||
-                                   flight.repeat_due == kNever)) {
+  } else if (parcel != nullptr &&
+             ((parcel->heard() == now && parcel->round_has_begun()) || flight.pull_due == kNever)) {
     // The pieces of a round come close together, however long the path.
-    repeat_at(flight, now + Timing::kFirstProbe);
+    pull_at(flight, now + Timing::kFirstProbe);
   }
 }
 
@@ -128,7 +127,7 @@ void Flights::pull(uint64_t sequence, Flight& flight, Pull& parcel, Instant now)
     traffic_.extra_bytes += route_.send(
         only(parcel.from()), wire::ParcelAsk{sequence, parcel.digest(), ranges, flight.name});
   });
-  repeat_at(flight, now + std::max(timing_.first_probe(), timing_.probe_gap(now - parcel.heard())));
+  pull_at(flight, now + std::max(timing_.first_probe(), timing_.probe_gap(now - parcel.heard())));
 }
 
 void Flights::on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now) {
@@ -137,54 +136,41 @@ void Flights::on_missing(ReplicaId from, const wire::BodyMissing& missing, Insta
   if (found == flights_.end()) return;
   Flight& flight = found->second;
   if (flight.relay != kNoReplica) {
-    // Unless its answer is coming in pieces, it goes again as new calls do.
-    if (!flight.progresses(now)) retire(found);
+    if (from != flight.relay || flight.progresses(now)) return;
+    // Failing that, it goes again as new calls do.
+    if (!nudges_.resubmit(flight, now)) retire(found);
     return;
   }
   // Its question may have crossed the word that its link is full.
   if (!credit_.may_resend(now) || !contains(credit_.grant().open, from)) return;
-  count_resent(flight);
+  flight.count_resent(traffic_);
   flight.piece.demand.awaited_ms = wire::Demand::ms_until(flight.awaited_until, now);
   const size_t bytes = route_.resend(from, flight.piece, flight.whole_body(), missing.ranges);
   credit_.on_resent(bytes, now);
   traffic_.extra_bytes += bytes;
 }
 
-void Flights::on_gone(const wire::BodyGone& gone, Instant now) {
+void Flights::on_gone(ReplicaId from, const wire::BodyGone& gone, Instant now) {
   const auto found = flights_.find(gone.sequence);
   if (found == flights_.end() || is_a_twins(gone.body, found->second) ||
       found->second.progresses(now))
     return;
-  if (found->second.relay != kNoReplica) route_.shun(found->second.relay, now);
+  if (const ReplicaId relay = found->second.relay; relay != kNoReplica) {
+    route_.shun(from, now);
+    if (from != relay) return;  // It has gone to another since.
+  }
   retire(found);
 }
 
-// By old word every send is late once a rush begins, and copies of them all would fill the links.
-void Flights::repeat(uint64_t sequence, Flight& flight) {
-  if (flight.body.size() > kCheapBytes && credit_.heard() < flight.sent - kFreshWord) {
-    ++traffic_.probes;
-    traffic_.extra_bytes += route_.send(only(flight.relay), wire::Probe{{sequence}});
-    return;
-  }
-  count_resent(flight);
-  traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
-}
-
-// No other replica has a copy of what went to a relay, so only this client can make good its loss.
-// The same goes for an ask.
-void Flights::repeat_late(Instant now) {
-  repeat_due_ = kNever;
+void Flights::pull_late(Instant now) {
+  pull_due_ = kNever;
   for (auto& [sequence, flight] : flights_) {
-    if (flight.repeat_due <= now) {
-      flight.repeat_due = kNever;
+    if (flight.pull_due <= now) {
+      flight.pull_due = kNever;
       // A stalled parcel is kept, since its sender may only be further away than it seemed.
-      if (Pull* parcel = flight.pulled()) {
-        pull(sequence, flight, *parcel, now);
-      } else if (flight.parcels.empty() && credit_.take_repeat(now)) {
-        repeat(sequence, flight);
-      }
+      if (Pull* parcel = flight.pulled()) pull(sequence, flight, *parcel, now);
     }
-    repeat_due_ = std::min(repeat_due_, flight.repeat_due);
+    pull_due_ = std::min(pull_due_, flight.pull_due);
   }
 }
 
@@ -194,7 +180,7 @@ Instant Flights::relay_due(Instant now) const {
   const Instant since = oldest->second.touched;
   const Duration quick = first_wait();
   const Duration slow = std::max({quick, credit_.probe_gap(), timing_.probe_gap(now - since)});
-  return std::max(since + std::max(quick, std::min(relay_wait_, kLongWait)),
+  return std::max(since + std::max(quick, std::min(nudges_.relay_wait(), kLongWait)),
                   watch_.due(oldest->second.sent, quick, slow));
 }
 
@@ -219,9 +205,7 @@ void Flights::ask_relay(Instant now) {
 }
 
 void Flights::hear(const wire::Feedback& feedback, Instant now) {
-  // A replica that has relayed nothing cannot say that relays are quicker than they have said.
-  relay_wait_ = feedback.relay_wait_ms > 0 ? 1ms * feedback.relay_wait_ms
-                                           : std::max(relay_wait_, timing_.first_probe());
+  nudges_.hear(feedback);
   if (!watch_.hear(feedback, now)) return;
   TESSERA_MARK("relay given up");
   const ReplicaId relay = std::exchange(watch_, {}).relay();
@@ -299,7 +283,8 @@ Instant Flights::probe_due(Instant now) const {
 }
 
 void Flights::chase(Instant now) {
-  if (repeat_due_ <= now) repeat_late(now);
+  if (pull_due_ <= now) pull_late(now);
+  if (nudges_.due() <= now) nudges_.send_due(now);
   if (relay_due(now) <= now) ask_relay(now);
   if (probe_due(now) <= now) probe(now);
 }

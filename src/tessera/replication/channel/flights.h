@@ -1,9 +1,8 @@
 #pragma once
 
-#include <map>
-
 #include "tessera/replication/channel/credit.h"
 #include "tessera/replication/channel/flight.h"
+#include "tessera/replication/channel/nudges.h"
 #include "tessera/replication/channel/relay_watch.h"
 #include "tessera/replication/channel/route.h"
 
@@ -35,31 +34,29 @@ class Flights {
   void on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes, Instant now);
   void on_parcel_gone(ReplicaId from, const wire::ParcelGone& gone);
   void on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now);
-  void on_gone(const wire::BodyGone& gone, Instant now);
+  void on_gone(ReplicaId from, const wire::BodyGone& gone, Instant now);
 
   void chase(Instant now);
   [[nodiscard]] Instant next_chase(Instant now) const {
-    return std::min({repeat_due_, relay_due(now), probe_due(now)});
+    return std::min({nudges_.due(), pull_due_, relay_due(now), probe_due(now)});
   }
   // Ends the calls that are due by `now`, and returns the earliest deadline left.
   Instant end_due(Instant now, Ending ending);
 
  private:
-  using Map = std::map<uint64_t, Flight>;
+  using Map = FlightMap;
 
   // Puts the calls that are still open back in the backlog.
   Map::iterator retire(Map::iterator flight);
   // The window has no more need of what the answered calls took.
   void release_answered(Flight& flight);
-  void count_resent(Flight& flight);
   bool is_a_twins(wire::BodyName name, const Flight& flight);
   // Before a body is first asked about. With many clients their share of the probes decides it.
   [[nodiscard]] Duration first_wait() const {
     return std::max(timing_.first_probe(), credit_.probe_gap() / 3);
   }
-  void repeat_at(Flight& flight, Instant due);
-  void repeat(uint64_t sequence, Flight& flight);
-  void repeat_late(Instant now);
+  void pull_at(Flight& flight, Instant due);
+  void pull_late(Instant now);
   [[nodiscard]] Instant relay_due(Instant now) const;
   void ask_relay(Instant now);
   [[nodiscard]] Instant probe_due(Instant now) const;
@@ -74,14 +71,14 @@ class Flights {
   Traffic& traffic_;
 
   Map flights_;
+  Nudges nudges_{flights_, route_, credit_, timing_, traffic_};
   uint64_t last_ = 0;
   uint64_t last_relayed_ = wire::kFirstRelayed;
   bool needs_new_run_ = false;
   uint8_t format_ = 0;  // The newest that an answer has had.
   Instant waiting_since_;
   bool idle_ = true;
-  Instant repeat_due_ = kNever;  // The earliest of any flight, or before that.
-  Duration relay_wait_{};
+  Instant pull_due_ = kNever;  // The earliest of any flight, or before that.
   RelayWatch watch_;
   Instant probed_ = Instant::min();
   uint64_t probe_after_ = 0;  // Where the last probe ended, if it was full.

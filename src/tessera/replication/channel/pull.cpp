@@ -13,6 +13,8 @@ constexpr int kCautionAfterLoss = 6;
 constexpr Duration kLongestRound = 50ms;
 // A round has at most one burst for each of these in the round trip.
 constexpr Duration kTripPerBurst = 25ms;
+// It fits the smallest datagram, and is all that most parcels of two pieces lack.
+constexpr uint32_t kTailBytes = 900;
 
 }  // namespace
 
@@ -31,6 +33,11 @@ bool Pull::add(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes, I
   }
   round_is_over_ |= piece.last && (!end_ || *end_ == piece.offset + bytes.size());
   return true;
+}
+
+wire::Range Pull::tail() const {
+  const uint32_t end = end_.value_or(std::min(assembly_.bytes().size(), wire::kBurstBytes));
+  return {end - std::min(end, kTailBytes), end};
 }
 
 void Pull::resize() {

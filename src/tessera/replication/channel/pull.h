@@ -26,6 +26,9 @@ class Pull {
   [[nodiscard]] bool round_is_over() const { return round_is_over_; }
   // Asks for the next round. If this one is not over, its end is taken for lost.
   void ask(Instant now, Ask send);
+  // The last bytes of this round. Asked for again, they come after all the rest, and so show what
+  // was lost without fetching anything else twice.
+  [[nodiscard]] wire::Range tail() const;
 
   [[nodiscard]] const Digest& digest() const { return digest_; }
   [[nodiscard]] ReplicaId from() const { return from_; }

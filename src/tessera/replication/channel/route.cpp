@@ -23,6 +23,7 @@ bool Route::hear(const wire::Feedback& feedback, Instant now) {
   // A replica that is cut off from the leader must not make this client forget it.
   if (feedback.leader < size()) leader_ = feedback.leader;
   heard_[feedback.from] = now;
+  silent_ &= ~only(feedback.from);
   if (feedback.members_since > members_.since && members_asked_ < now - kMembersAskGap) {
     members_asked_ = now;
     // The sender may be the very replica that moved, so all are asked.
@@ -47,18 +48,18 @@ void Route::doubt_members(Instant now) {
   network_.send(displaced, identity_.key, encode(wire::ToReplica(wire::MembersAsk{})), {});
 }
 
-ReplicaId Route::next_to_probe(Instant heard_since, ReplicaSet among, ReplicaSet skipped) {
+ReplicaId Route::take_turn(uint64_t& turn, Instant heard_since, ReplicaSet among,
+                           ReplicaSet skipped) const {
   ReplicaSet heard = 0;
   for (size_t id = 0; id < size(); ++id) {
     if (heard_[id] >= heard_since) heard |= only(id);
   }
   for (const ReplicaSet choices : {heard, among}) {
     for (size_t step = 1; step < size(); ++step) {
-      if (contains(choices & ~skipped, (probe_turn_ + step) % size()))
-        return (probe_turn_ += step) % size();
+      if (contains(choices & ~skipped, (turn + step) % size())) return (turn += step) % size();
     }
   }
-  return ++probe_turn_ % size();
+  return ++turn % size();
 }
 
 ReplicaId Route::relay(const wire::Grant& grant, Instant now) const {
@@ -71,6 +72,7 @@ ReplicaId Route::relay(const wire::Grant& grant, Instant now) const {
   // If all have failed, their queues are the likelier cause, and a multicast would add most to
   // those.
   if (among == 0 && grant.sheds()) among = relays;
+  if ((among & ~silent_) != 0) among &= ~silent_;
   return wire::draw_one(identity_.run.high, grant.shares, among);
 }
 

@@ -32,12 +32,21 @@ class Route {
   [[nodiscard]] Instant heard(ReplicaId id) const { return heard_[id]; }
   // A different replica each time. If it can, it is none of `skipped`, and has lately been heard or
   // else is one of `among`.
-  [[nodiscard]] ReplicaId next_to_probe(Instant heard_since, ReplicaSet among, ReplicaSet skipped);
+  [[nodiscard]] ReplicaId next_to_probe(Instant heard_since, ReplicaSet among, ReplicaSet skipped) {
+    return take_turn(probe_turn_, heard_since, among, skipped);
+  }
+  // The same. With one turn for both, nudges could send every probe to the same dead replica.
+  [[nodiscard]] ReplicaId next_to_nudge(Instant heard_since, ReplicaSet among, ReplicaSet skipped) {
+    return take_turn(nudge_turn_, heard_since, among, skipped);
+  }
   // The replica that should pack this client's requests, or kNoReplica. It seldom changes.
   [[nodiscard]] ReplicaId relay(const wire::Grant& grant, Instant now) const;
   // That relay has failed this client.
   void shun(ReplicaId relay, Instant now);
   [[nodiscard]] ReplicaSet shunned(Instant now) const;
+  // That relay has left a nudge unanswered. Others are preferred until it is heard again.
+  void note_silent(ReplicaId relay) { silent_ |= only(relay); }
+  [[nodiscard]] ReplicaSet silent() const { return silent_; }
 
   // The most of a body, or of a Submit's requests, that fits one datagram.
   [[nodiscard]] size_t room() const;
@@ -50,6 +59,9 @@ class Route {
   size_t send_encoded(ReplicaSet to, ByteView head, ByteView bytes = {});
 
  private:
+  ReplicaId take_turn(uint64_t& turn, Instant heard_since, ReplicaSet among,
+                      ReplicaSet skipped) const;
+
   Identity identity_;
   const Settings& settings_;
   Membership members_;
@@ -58,11 +70,13 @@ class Route {
   Traffic& traffic_;
   Bytes head_;
   ReplicaId leader_ = kNoReplica;
+  ReplicaSet silent_ = 0;
   std::array<Instant, kMaxReplicas> heard_{};
   std::array<Instant, kMaxReplicas> shunned_until_{};
   Instant members_asked_ = Instant::min();
   Instant doubted_ = Instant::min();
   uint64_t probe_turn_;
+  uint64_t nudge_turn_ = probe_turn_;
 };
 
 }  // namespace tessera::channel

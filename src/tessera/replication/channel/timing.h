@@ -7,7 +7,8 @@ namespace tessera::channel {
 // How long answers take, and all the waits of a client that follow from it.
 class Timing {
  public:
-  // Longer than a standby's delay, so that a dead replier costs the client nothing.
+  // Probes are for outages, and for a client that may nudge no more. This is longer than a
+  // standby's delay, so that a dead replier draws none.
   static constexpr Duration kFirstProbe = 35ms;
   // The most time inside the group that a first probe allows for. Admission lets no longer queue
   // stand.
@@ -27,6 +28,7 @@ class Timing {
     wait_.add(std::min(wait, trips + 4 * kMostInside));
     least_wait_.add(wait, now);
     path_.add(trips, now);
+    trips_.add(std::max(trips, 1us));
   }
 
   [[nodiscard]] Duration usual_wait() const { return measured() ? wait_.mean() : kAssumedWait; }
@@ -38,6 +40,13 @@ class Timing {
   [[nodiscard]] Duration whole_path() const { return measured() ? path_.get() : kAssumedWait; }
   // As much of that as a probe waits for. One that comes too early does no harm.
   [[nodiscard]] Duration path() const { return std::min(whole_path(), kLongestProbeGap); }
+  // By then nearly every body has its answer, and nearly every question its reply.
+  [[nodiscard]] Duration answer_time() const {
+    return measured() ? wait_.seldom_over() + kTimerSlack : first_probe();
+  }
+  [[nodiscard]] Duration reply_time() const {
+    return measured() ? trips_.seldom_over() + kTimerSlack : kFirstProbe;
+  }
   [[nodiscard]] Duration first_probe() const {
     return kFirstProbe + 2 * std::min(usual_wait(), path() + kMostInside);
   }
@@ -49,9 +58,13 @@ class Timing {
   [[nodiscard]] Duration lease() const { return first_probe() + probe_gap({}); }
 
  private:
+  // Very even waits leave no room for a thread that wakes a little late.
+  static constexpr Duration kTimerSlack = 500us;
+
   [[nodiscard]] bool measured() const { return wait_.mean() > 0us; }
 
   wire::RoundTrip wait_;
+  wire::RoundTrip trips_;
   wire::RecentLeast least_wait_;
   wire::RecentLeast path_;
 };

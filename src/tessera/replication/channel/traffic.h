@@ -11,8 +11,9 @@ struct Traffic {
   uint64_t bodies_thinned = 0;
   uint64_t bodies_relayed = 0;  // Sent to one follower, to be packed with other clients'.
   uint64_t probes = 0;
+  uint64_t nudges = 0;
   uint64_t bytes = 0;        // Over all receivers.
-  uint64_t extra_bytes = 0;  // The part of `bytes` in probes and in bodies sent again.
+  uint64_t extra_bytes = 0;  // The part of `bytes` in probes, nudges and bodies sent again.
 
   Traffic& operator+=(const Traffic& more) {
     bodies += more.bodies;
@@ -20,6 +21,7 @@ struct Traffic {
     bodies_thinned += more.bodies_thinned;
     bodies_relayed += more.bodies_relayed;
     probes += more.probes;
+    nudges += more.nudges;
     bytes += more.bytes;
     extra_bytes += more.extra_bytes;
     return *this;

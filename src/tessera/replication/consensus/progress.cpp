@@ -8,8 +8,9 @@ namespace {
 // Beside those that a long path holds.
 constexpr uint64_t kEntriesInFlight = 512;
 // A follower repeats its request for each append that it drops. One rewind answers all that come
-// within a round trip and this.
-constexpr Duration kRewindGap = 10ms;
+// within a round trip and a margin, of half as much again and kMargin, but at most this.
+constexpr Duration kLongestMargin = 10ms;
+constexpr Duration kMargin = 1ms;
 constexpr size_t kAppendOverheadBytes = 96;  // Also in a Tail.
 
 size_t wire_bytes(const wire::Entry& entry) {
@@ -53,8 +54,8 @@ void Streams::on_status(ReplicaId from, const wire::Status& status) {
   if (wanted <= parts_.log.base()) return;
   const peers::Paths& paths = parts_.roster.paths();
   const Duration trip = std::max(paths.round_trip(from), paths.queue_into(from));
-  if (wanted == stream.rewound_to && parts_.context.now < stream.rewound + trip + kRewindGap)
-    return;
+  const Duration margin = std::min(trip / 2 + kMargin, kLongestMargin);
+  if (wanted == stream.rewound_to && parts_.context.now < stream.rewound + trip + margin) return;
   stream.next = stream.rewound_to = wanted;
   stream.anchor = wanted - 1;
   stream.rewound = parts_.context.now;
@@ -91,6 +92,8 @@ void Streams::send_entries(ReplicaId id) {
     }
     to |= only(other);
     streams_[other].next = next;
+    streams_[other].tail_due =
+        parts_.context.now + parts_.roster.paths().round_trip(other) + kMargin;
   }
   parts_.post.to_peers(to, std::move(append), parity);
 }
@@ -98,6 +101,7 @@ void Streams::send_entries(ReplicaId id) {
 void Streams::send_heartbeat(ReplicaId id) {
   Stream& stream = streams_[id];
   stream.heartbeat_due = parts_.context.now + parts_.context.settings.heartbeat;
+  stream.tail_due = kNever;
   const Index previous = stream.next - 1;
   parts_.post.to_peers(
       only(id), wire::Append{previous, parts_.log.term_at(previous), parts_.log.chain_at(previous),
@@ -118,7 +122,10 @@ void Streams::poll() {
   for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
     if (id == parts_.context.id) continue;
     while (streams_[id].next <= limit(id)) send_entries(id);
-    if (parts_.context.due(streams_[id].heartbeat_due)) send_heartbeat(id);
+    // A follower learns of a lost append from the next one. After the last, a heartbeat tells it.
+    const Stream& stream = streams_[id];
+    const Instant tail_due = stream.anchor + 1 < stream.next ? stream.tail_due : kNever;
+    if (parts_.context.due(std::min(stream.heartbeat_due, tail_due))) send_heartbeat(id);
   }
 }
 

@@ -22,6 +22,7 @@ class Streams {
     Index rewound_to{};
     Instant rewound;
     Instant heartbeat_due;
+    Instant tail_due = kNever;  // For an early heartbeat, if no more entries follow.
     Instant unasked_until;
     // The most that this incarnation has acknowledged in this term.
     Incarnation incarnation = Incarnation::kNone;

@@ -29,11 +29,22 @@ class Paths {
   void hear(ReplicaId from, bool new_run, const wire::Status& status,
             std::optional<Duration> round_trip);
   // A body has waited this long in the socket.
-  void on_body(Duration waited) { socket_wait_.add(waited, context_.now); }
+  void on_body(Duration waited) {
+    socket_wait_.add(waited, context_.now);
+    socket_read_by_ = context_.now + waited;
+  }
+  // About how long it will take to read the bodies that are in the socket now.
+  [[nodiscard]] Duration socket_backlog() const {
+    return std::max(socket_read_by_, context_.now) - context_.now;
+  }
 
   // With the queues at both ends, and without.
   [[nodiscard]] Duration round_trip(ReplicaId peer) const { return paths_[peer].round_trip.mean(); }
   [[nodiscard]] Duration distance(ReplicaId peer) const { return paths_[peer].distance.mean(); }
+  // Nearly all of its round trips have been shorter.
+  [[nodiscard]] Duration reply_time(ReplicaId peer) const {
+    return paths_[peer].round_trip.seldom_over();
+  }
   // How much later than on an empty path its last status came.
   [[nodiscard]] Duration queue_from(ReplicaId peer) const { return paths_[peer].queue; }
   [[nodiscard]] Duration mean_queue_from(ReplicaSet replicas) const;
@@ -115,6 +126,7 @@ class Paths {
   std::array<Path, kMaxPeerSlots> paths_;
   PeriodLeast link_wait_;
   PeriodLeast socket_wait_;
+  Instant socket_read_by_;
   Instant drained_;  // The latest of any path.
   Duration backed_up_{};
   Duration last_queue_{};

@@ -71,7 +71,7 @@ Duration StatusSender::strain() const {
 
 // An entry normally names a body within half a round trip and one entry gap of its arrival.
 Duration StatusSender::offer_age() const {
-  return roster_.round_trip() + context_.settings.entry_gap + 500us;
+  return roster_.round_trip() * 3 / 4 + context_.settings.entry_gap + 500us;
 }
 
 Instant StatusSender::offers_due() {
@@ -107,6 +107,15 @@ void StatusSender::tell_guest() {
   post_.to_guest(sent_);
 }
 
+// All else in a status makes good the loss of the one before. So its copies are told three times.
+void StatusSender::repeat_recent(std::vector<wire::EntryBodies>& logged) {
+  std::vector<wire::EntryBodies> news = logged;
+  for (const auto& earlier : logged_lately_)
+    logged.insert(logged.end(), earlier.begin(), earlier.end());
+  logged.resize(std::min(logged.size(), wire::Status::kMaxLogged));
+  logged_lately_ = {std::move(news), std::move(logged_lately_.front())};
+}
+
 void StatusSender::send() {
   const bool room = from_.applier.log_has_room();
   hangs_.look(room);
@@ -128,6 +137,7 @@ void StatusSender::send() {
     next.resend_from = follower->take_resend_request();
   }
   next.logged = from_.keeping.take_news(wire::Status::kMaxLogged);
+  repeat_recent(next.logged);
   next.wanted = from_.duty.take_wanted(wire::Status::kMaxWanted);
   if (offers_due() <= context_.now) {
     offered_ = context_.now;

@@ -45,6 +45,7 @@ class StatusSender {
   // Between statuses that nothing quick waits for.
   [[nodiscard]] Duration slow_gap() const { return context_.settings.heartbeat / 4; }
   void tell_guest();
+  void repeat_recent(std::vector<wire::EntryBodies>& logged);
   void send();
 
   peers::Context& context_;
@@ -55,6 +56,7 @@ class StatusSender {
   Hangs hangs_{context_, roster_, from_.log, from_.applier};
 
   wire::Status sent_;
+  std::array<std::vector<wire::EntryBodies>, 2> logged_lately_;  // By status, the newest first.
   Instant told_all_;
   Instant told_guest_;
   Instant sent_at_;

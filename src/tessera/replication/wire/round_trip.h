@@ -40,6 +40,8 @@ class RoundTrip {
   }
   [[nodiscard]] Duration mean() const { return mean_; }
   [[nodiscard]] Duration spread() const { return spread_; }
+  // About one sample in fifty is longer.
+  [[nodiscard]] Duration seldom_over() const { return mean_ + 3 * spread_; }
 
  private:
   Duration mean_{};

@@ -230,6 +230,7 @@ void add_clients_view(json::object& report, const Plan& plan, const Results& res
   report["relayed_share"] = share(traffic.bodies_relayed, traffic.bodies);
   report["client_traffic"] = {{"bodies", traffic.bodies},
                               {"probes", traffic.probes},
+                              {"nudges", traffic.nudges},
                               {"bytes", traffic.bytes},
                               {"extra_bytes", traffic.extra_bytes}};
   report["generator"] = generator_of(tally);

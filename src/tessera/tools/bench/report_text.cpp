@@ -214,11 +214,11 @@ std::string summary_of(const json::object& object) {
                               100 * at("/leader_share/bytes_sent")));
   line("replicas", replicas_line(report));
   line("bytes in", bytes_in_line(report));
-  line("clients",
-       fmt::format(
-           "{:.0f} bodies, {:.3f}% sent again, {:.1f}% thinned, {:.1f}% relayed; {:.0f} probes",
-           at("/client_traffic/bodies"), 100 * at("/client_resend_share"),
-           100 * at("/thinned_share"), 100 * at("/relayed_share"), at("/client_traffic/probes")));
+  line("clients", fmt::format("{:.0f} bodies, {:.3f}% sent again, {:.1f}% thinned, {:.1f}% "
+                              "relayed; {:.0f} nudges, {:.0f} probes",
+                              at("/client_traffic/bodies"), 100 * at("/client_resend_share"),
+                              100 * at("/thinned_share"), 100 * at("/relayed_share"),
+                              at("/client_traffic/nudges"), at("/client_traffic/probes")));
   line("faults",
        fmt::format("{} of {} struck; elections {:.0f}, longest silence {:.0f} ms, longest "
                    "transfer stall {:.0f} ms",
