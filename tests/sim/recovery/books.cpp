@@ -83,6 +83,12 @@ void Books::confirmed(Generation generation, Takings sale) {
   for (const auto& [later, known] : generations_) check(generation, later, sale.sales, sale.chain);
 }
 
+bool Books::has_kept_all(Generation earlier, Generation later) const {
+  const std::set<uint64_t>& start = generations_.at(later).starts.back();
+  return std::ranges::all_of(generations_.at(earlier).confirmed,
+                             [&start](const auto& sale) { return start.contains(sale.second); });
+}
+
 uint64_t Books::sales(Generation generation) const {
   const auto found = generations_.find(generation);
   return found == generations_.end() ? 0 : found->second.confirmed.size();

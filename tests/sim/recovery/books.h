@@ -25,6 +25,8 @@ class Books {
   void built(const Lineage& lineage, StateMachine& state);
   void confirmed(Generation generation, Takings sale);
 
+  // Whether the later one began with all that the earlier confirmed, though it may have lost some.
+  [[nodiscard]] bool has_kept_all(Generation earlier, Generation later) const;
   [[nodiscard]] uint64_t sales(Generation generation) const;
   [[nodiscard]] uint64_t all_sales() const;
 

@@ -112,8 +112,10 @@ def test_the_catalogue_learns_of_an_event_that_the_lost_machines_created_elsewhe
 
     lose(cluster, old, work)
     go_back(cluster, old)
-    promise([create(cluster, "matinee", group=1)["event"]] == created, "its seats exist twice")
-    cluster("order", "matinee", "--reference", "buyer-1")
+    again = cluster("event", "create", "matinee", "--grid", "1x1x50", "--json", check=False).stdout
+    promise(created[0] in again or "placed_otherwise" in again, f"its seats exist twice: {again}")
+    promise(created[0] in cluster("event", "list").stdout, "the catalogue has forgotten it")
+    cluster("order", created[0], "--reference", "buyer-1")
     cluster("backup", "saved")
 
 

@@ -7,6 +7,7 @@ import time
 from datetime import datetime, timezone
 
 import scenario
+from machines import hold, recover, sell, selling, start, start_and_hear, stop
 from rig import Cluster, port_of
 from scenario import eventually, promise
 
@@ -14,7 +15,7 @@ PORTS = {port_of(0, replica) + peers for replica in range(5) for peers in (0, 1)
 HOLDS, HOLD = "/v1/events/gala/holds", {"buyer": "1", "best": {"count": 1}}
 
 
-def record(seconds):
+def record(seconds, least=101):
     """What the replicas send each other. It takes no key."""
     tape, began = [], time.monotonic()
     with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as tap:
@@ -24,7 +25,7 @@ def record(seconds):
             ports = struct.unpack("!HH", packet[20:24])
             if packet[9] == socket.IPPROTO_UDP and PORTS.issuperset(ports):
                 tape.append((at, packet[28:], (socket.inet_ntoa(packet[16:20]), ports[1])))
-    assert len(tape) > 100
+    assert len(tape) >= least
     return tape
 
 
@@ -70,6 +71,28 @@ def test_they_do_not_keep_a_dead_leader_in_office():
         cluster.start(*place)
     eventually(lambda: web("POST", HOLDS, HOLD)[0] == 201, "a sale")
     promise(player.is_alive(), "nothing sold until the recording had ended")
+
+
+def test_they_do_not_stop_a_group_whose_two_histories_have_been_mended():
+    cluster, (a, b, c, d, e) = selling()
+    stop(a, b, c)
+    image = c.image()
+    start(c)
+    sell(cluster)
+    stop(c, d, e)
+    c.reboot()
+    c.roll_back(image)
+    start_and_hear(a, b, c)
+    assert c.vouch().returncode == 0  # The operator's mistake.
+    sell(cluster, 4)
+    d.start()
+    eventually(lambda: all(one.metric("diverged") for one in (a, b, c)), "the stops")
+    tape = record(2, least=1)
+    d.stop()
+    recover(cluster, "--accept-loss", "--from", a.address)
+    play(tape).join()
+    promise("conflict" in hold(cluster, 4).stdout, "the group does not answer with its sale")
+    promise(not any(one.metric("diverged") for one in (a, b, c)), "it has stopped again")
 
 
 scenario.main()
