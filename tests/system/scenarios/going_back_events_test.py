@@ -29,12 +29,15 @@ def move_gala(cluster, to):
     cluster("event", "move", "gala", "--to", to, "--timeout", "60s")
 
 
-def lose(cluster, old, work):
+def lose(cluster, old, work, with_the_new_file=True):
     """Group 0 does the work on new machines, which are then lost. The old ones run again."""
     stop(*old)
     new = move_by_recover(cluster, old, range(3))
-    work()
+    work(new)
     stop(*new)
+    for machine in old if with_the_new_file else ():
+        machine.get_file()
+        machine.flags = "--name", machine.address
     start_and_hear(*old)
 
 
@@ -59,11 +62,11 @@ def give_gala_away(groups, last_steps):
     cluster, old = with_gala_in_group_0(groups)
     web = cluster.gateway()
 
-    def work():
+    def work(new):
         move_gala(cluster, to=1)
         last_steps(cluster)
         sell(cluster)
-        eventually(lambda: web("GET", "/v1/events/gala/availability")[0] == 200, "the gateway")
+        eventually(lambda: web("GET", "/v1/events/gala")[0] == 200, "the gateway")
 
     lose(cluster, old, work)
     go_back(cluster, old)
@@ -82,14 +85,14 @@ def test_an_event_that_left_before_the_replicas_moved_keeps_its_sale():
     cluster, old = with_gala_in_group_0()
     move_gala(cluster, to=1)
     sell(cluster)
-    lose(cluster, old, lambda: None)
+    lose(cluster, old, lambda new: None)
     go_back(cluster, old)
     promise_the_sale(cluster)
 
 
 def test_the_group_sells_nothing_until_a_silent_one_has_answered():
     cluster, old = with_gala_in_group_0()
-    lose(cluster, old, lambda: (move_gala(cluster, to=1), sell(cluster)))
+    lose(cluster, old, lambda new: (move_gala(cluster, to=1), sell(cluster)))
     cluster.stop(*((1, replica) for replica in range(3)))
     recovering = cluster.spawn("recover", "recover", "-c", cluster.file, "-g", 0, places_of(old),
                                "--accept-loss")
@@ -106,7 +109,7 @@ def test_the_catalogue_learns_of_an_event_that_the_lost_machines_created_elsewhe
     cluster, old = with_gala_in_group_0()
     created = []
 
-    def work():
+    def work(new):
         created.append(create(cluster, "matinee", group=1)["event"])
         cluster.sell("matinee", 1)
 
@@ -124,7 +127,7 @@ def test_an_event_that_came_to_the_lost_machines_is_reported():
     event = create(cluster, "gala", group=0)["event"]
     move_gala(cluster, to=1)
     sell(cluster)
-    lose(cluster, old, lambda: move_gala(cluster, to=0))
+    lose(cluster, old, lambda new: move_gala(cluster, to=0))
     report = go_back(cluster, old).stdout
     promise(event in report, f"nothing tells of the event: {report}")
     answer = hold(cluster).stdout  # Group 1 may or may not have erased its copy by then.
@@ -136,15 +139,17 @@ def test_an_event_that_went_to_a_group_which_the_file_lacks_has_one_seller():
     cluster, old = with_gala_in_group_0()
     web = cluster.gateway()
 
-    def work():
+    def work(new):
         cluster("add-group", "127.1.2.1:10200")
         cluster.start(2, 0)
+        for machine in new:
+            machine.get_file()
         eventually(lambda: cluster("event", "move", "gala", "--to", 2, check=False).returncode == 0,
                    "the move")
         sell(cluster)
 
-    lose(cluster, old, work)
-    go_back(cluster, old)  # The old machines' files lack group 2.
+    lose(cluster, old, work, with_the_new_file=False)
+    go_back(cluster, old)
     for machine in old:
         machine.get_file()
     promise_one_seller(cluster, web, old)

@@ -38,7 +38,7 @@ class Machine:
         """What `unshare` takes to run the program here."""
         self.memory.mkdir(exist_ok=True)
         return ("--mount", "sh", "-c", 'mount --bind "$0" /dev/shm && exec "$@"', self.memory,
-                self.program)
+                "env", f"XDG_STATE_HOME={self.home / 'state'}", self.program)
 
     def words(self, command):
         return (*self.prefix(), command, "--config", self.home / "cluster.toml", "--group", 0,

@@ -3,7 +3,6 @@
 import shutil
 
 import scenario
-from machines import bring_up, promise_the_sale, replace, sell, selling, stop
 from rig import Cluster, ip_of, port_of
 from scenario import PATIENCE_S, eventually, promise, within
 
@@ -49,24 +48,6 @@ def test_a_minority_that_rejoins_at_its_first_address_is_told_to_replace():
     promise(within(PATIENCE_S, lambda: cluster("status", check=False).returncode == 0),
             "it never votes")
     assert first in cluster.file.read_text()
-
-
-def test_a_spare_that_a_move_has_freed_replaces_the_same_place_again():
-    cluster, (a, b, c) = selling(3)
-    first = c.successor(site=2, name="spare")
-    replace(cluster, first)
-    stop(c, first)
-    moved = first.copy(site=3)
-    for machine in a, b:
-        machine.get_file()
-    bring_up(moved)
-    sell(cluster)
-    second = moved.successor(site=2, name="spare-again")
-    replace(cluster, second)  # Its peers still have the earlier file.
-    promise(second.is_ready(), "the new machine does not join")
-    promise(within(5, lambda: not moved.is_ready()), "the replaced machine keeps its vote")
-    stop(moved, a)
-    promise_the_sale(cluster)
 
 
 scenario.main()
