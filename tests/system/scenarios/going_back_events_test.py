@@ -29,16 +29,23 @@ def move_gala(cluster, to):
     cluster("event", "move", "gala", "--to", to, "--timeout", "60s")
 
 
+def start_with_the_present_file(machines):
+    for machine in machines:
+        machine.get_file()
+        machine.flags = "--name", machine.address
+    start_and_hear(*machines)
+
+
 def lose(cluster, old, work, with_the_new_file=True):
     """Group 0 does the work on new machines, which are then lost. The old ones run again."""
     stop(*old)
     new = move_by_recover(cluster, old, range(3))
     work(new)
     stop(*new)
-    for machine in old if with_the_new_file else ():
-        machine.get_file()
-        machine.flags = "--name", machine.address
-    start_and_hear(*old)
+    if with_the_new_file:
+        start_with_the_present_file(old)
+    else:
+        start_and_hear(*old)
 
 
 def go_back(cluster, old):
@@ -53,8 +60,9 @@ def promise_one_seller(cluster, web, old):
     eventually(lambda: web("POST", "/v1/events/gala/holds", {"buyer": "2", "seats": seats},
                            key="seat-7")[0] == 201, "a hold through the gateway")
     for seat in 3, 7:
-        for caller in {}, old[0].as_a_stale_caller():
-            promise("conflict" in hold(cluster, seat, **caller).stdout, f"seat {seat} sold twice")
+        promise("conflict" in hold(cluster, seat).stdout, f"seat {seat} is not sold")
+        stale = hold(cluster, seat, "2s", **old[0].as_a_stale_caller())  # It may lack a group.
+        promise(stale.returncode != 0, f"seat {seat} was held again")
     cluster("backup", "saved")
 
 
@@ -149,9 +157,11 @@ def test_an_event_that_went_to_a_group_which_the_file_lacks_has_one_seller():
         sell(cluster)
 
     lose(cluster, old, work, with_the_new_file=False)
+    refused = recover(cluster, places_of(old), "--accept-loss", check=False)
+    promise(refused.returncode == 1 and "lists 2 of the 3 groups" in refused.stderr, refused)
+    stop(*old)
+    start_with_the_present_file(old)
     go_back(cluster, old)
-    for machine in old:
-        machine.get_file()
     promise_one_seller(cluster, web, old)
 
 

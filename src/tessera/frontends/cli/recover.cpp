@@ -153,7 +153,8 @@ void recover_group(const RecoverFlags& flags) {
                        config::load_keys(flags.cluster.key_folder(), config::Holder::kOperator));
   RealRecovererPorts ports(client, group);
   const recovery::Outcome outcome = recovery::recover(
-      {listed.names, planned.names, flags.old, flags.accept_loss, flags.from}, ports);
+      {listed.names, planned.names, flags.old, flags.accept_loss, flags.from, file.groups.size()},
+      ports);
   if (planned != listed) {
     config::edit_cluster(flags.cluster.file,
                          [&](config::Cluster& now) { now.groups.at(group) = planned; });

@@ -105,7 +105,9 @@ class Hold final : private recovery::HolderPorts {
       respond({given.value ? std::optional(encode(*given.value)) : std::nullopt, given.error});
     };
     if (const auto* call = std::get_if<recovery::Call>(&request)) {
-      respond({encode(holder_.on_call(*call))});
+      recovery::Holding holding = holder_.on_call(*call);
+      holding.groups = whereabouts_.groups().size();
+      respond({encode(holding)});
     } else if (const auto* where = std::get_if<admin::GetWhereabouts>(&request)) {
       respond({encode(whereabouts_.gazetteer()->of(where->group))});
     } else if (const auto* open = std::get_if<admin::OpenBackup>(&request)) {

@@ -88,6 +88,7 @@ struct Holding {
   std::vector<Charter> charters;  // Ascending. With any, it is fenced.
   Work work = Work::kNone;
   std::string failure;
+  size_t groups = SIZE_MAX;  // How many its cluster file lists, if it says. Any phase may.
 
   [[nodiscard]] bool is_fenced_for(Generation generation) const {
     return !charters.empty() && charters.back().generation == generation;

@@ -156,6 +156,15 @@ class Recoverer {
         });
   }
 
+  // After a loss, the new leader settles with the groups that its own file lists. One that was
+  // added in the lost part may sell an event which this group would then sell too.
+  void require_every_group(const std::string& name, const Holding& holder) const {
+    if (!plan_.accept_loss || holder.groups >= plan_.groups) return;
+    throw std::runtime_error(fmt::format(
+        "the cluster file at {} lists {} of the {} groups. Give every new place the present file",
+        name, holder.groups, plan_.groups));
+  }
+
   void draw_charter() {
     Charter charter =
         hearsay(generation_after(charters_.rbegin()->first, ports_.wall_clock(), ports_.draw()),
@@ -164,6 +173,7 @@ class Recoverer {
     for (size_t place = 0; place < charter.seats.size(); ++place) {
       Seat& seat = charter.seats[place];
       if (const Holding* holder = at_seat(place)) {
+        require_every_group(seat.name, *holder);
         seat.incarnation = founder_for(charter.generation, seat.name, holder->incarnation);
       } else {
         silent.push_back(seat.name);

@@ -24,7 +24,8 @@ struct Plan {
   std::vector<std::string> names;   // By place: where the group is to be.
   std::vector<std::string> others;  // More machines to ask.
   bool accept_loss = false;
-  std::string from;  // The machine whose history is to stand, if there are two.
+  std::string from;   // The machine whose history is to stand, if there are two.
+  size_t groups = 0;  // How many the operator's cluster file lists.
 };
 
 struct Outcome {
