@@ -38,7 +38,19 @@ A majority that has only lost its marks needs `recover --accept-loss`, though it
 
 ## Sizes
 
-SIZES
+| | Before | After |
+|---|---|---|
+| Source, in ad5c51d4 | | 1,421 lines fewer: 1,847 gone, and 426 new |
+| `operations.md` | 2,127 words | About 1,470, with `recover` |
+| That, with `hosts.md`, `upgrading.md` and `containers.md` | 4,506 words | About 3,810 |
+| The whole manual, by this change | | 1,840 words fewer |
+
+`replace`, `recover` and the settlement add more lines than went here, so the source as a whole has grown. They also do what no command did: a move under load, and the recovery of one group.
+
+## What the retold tests found
+
+With the new commands, the third case of the old known issue 75 still sold a seat twice. Group 0 lost the part in which a group was added and took an event, and its hosts' cluster files lacked that group. So the settler never asked it, although the operator's file listed it.
+`recover --accept-loss` now refuses while a new place's file lists fewer groups than the operator's.
 
 ## The fault on XFS
 

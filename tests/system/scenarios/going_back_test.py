@@ -5,8 +5,8 @@ import signal
 
 import scenario
 from machines import (all_ready, bring_up, hold, move_by_recover, places_of, promise_the_sale,
-                      recover, recover_with_loss, sell, selling, start, start_and_hear, stop)
-from scenario import PATIENCE_S, known_issue, promise, within
+                      recover, recover_with_loss, sell, selling, start_and_hear, stop)
+from scenario import PATIENCE_S, eventually, known_issue, promise, within
 
 
 def promise_no_sale(cluster, machine):
@@ -167,20 +167,23 @@ def give_up_the_old_hosts_and_let_them_boot():
     start_and_hear(*new)
     recover_with_loss(cluster)
     sell(cluster)
+    web = cluster.gateway("--call-timeout-ms", 2000)
+    eventually(lambda: web("GET", "/v1/events/gala")[0] == 200, "the gateway")
     stop(*new)
-    start(*old)
-    return cluster, old
+    bring_up(*old)
+    return cluster, old, web
 
 
 def test_hosts_that_were_not_fenced_sell_nothing_to_a_caller_that_knows_better():
-    cluster, old = give_up_the_old_hosts_and_let_them_boot()
-    within(PATIENCE_S, lambda: all_ready(*old) or "fenced" in old[0].log())
-    promise(hold(cluster, timeout="2s").returncode != 0, "the seat was held again")
+    _, _, web = give_up_the_old_hosts_and_let_them_boot()
+    seats = [{"section": "S1", "row": "1", "seat": "3"}]
+    status, answer = web("POST", "/v1/events/gala/holds", {"buyer": "2", "seats": seats})
+    promise(status in (429, 504), f"an old host answers: {answer}")
 
 
 @known_issue
 def test_nor_to_one_that_has_heard_nothing_new():
-    cluster, old = give_up_the_old_hosts_and_let_them_boot()
+    cluster, old, _ = give_up_the_old_hosts_and_let_them_boot()
     promise(hold(cluster, **old[0].as_a_stale_caller()).returncode != 0, "the seat was held again")
 
 
