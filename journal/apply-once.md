@@ -36,7 +36,7 @@ Apply's time is from `perf` at 199 Hz, over the middle 4 s of all five replicas.
 ## Each change by itself
 
 A scratch program replayed recorded bodies through `replies::apply_entry`, with 1% repeats, and hashed every answer. Those hashes were equal in all builds, and so was the state's digest in format 5.
-Instructions are Callgrind's, for a request to one of 16 events, without SHA-256. They include the reading of bodies, which the 4,145 of the last entry did not. What is inlined counts for its caller, so the parts are rough.
+Instructions are Callgrind's, for a request to one of 16 events, without SHA-256. They include the reading of bodies, which the 4,145 of the last entry did not. The first four changes were not built apart: their shares come from the counts of single functions, and are rough.
 Times are for 80 events on a busy Xeon, with the builds to compare at once on one core.
 
 | Change | Commit | Instructions | Time |
@@ -63,9 +63,9 @@ Times are for 80 events on a busy Xeon, with the builds to compare at once on on
 
 ## What stands in the way
 
-- **The profile is flat.** The inventory's rules and state are 1,300 of the instructions, looking ahead with decoding and hashing 800, and reading bodies 230. No function has 9%.
+- **The profile is flat.** The inventory's rules and state are 1,300 of the instructions, looking ahead with decoding and hashing 800, and reading bodies 230. No function has 9% of them.
 - **Callgrind's model** of 32 KiB first-level caches and 1 MiB behind them shows, for a request, 22 misses of instructions, 9 misses of data that go past both, and 17 mispredicted branches. We did not reduce the cold lines: a buyer, a hold, its number and a client have unrelated keys.
-- **A second thread would not raise the rate on this machine.** Apply is idle for a fifth of the time at the ceiling, and for three quarters with one show.
+- **A second thread would gain little on this machine.** Apply is idle for a fifth of the time at the ceiling, and for three quarters with one show. Those are means of five replicas, so the slowest one may still be full in the on-sale.
 - **Shedding makes checkpoints dear.** At 400,000 a second the checkpoint's and RocksDB's threads take 0.15 µs for a request, and under overload 0.5. A shed call leaves an unused counter, each of those ends a page of results, and each page is a row.
   A replay with 30% of the counters unused showed the same factor. Pages that skip counters would mend it. But a late request may then fill a hole in a saved page, so every look-up and `load_seen` would have to search overlapping pages.
 
