@@ -21,6 +21,19 @@ Whether it has caught up is the command's decision (`succession/replacer.cpp`), 
 
 Copied files do not shorten the catching up. Without their mark they are set aside. With it they have the voter's incarnation, and the command refuses them.
 
+## All five at 200,000 requests a second
+
+`scripts/bench-restarts 200000 --replace --seconds 40 --after 3 --set max_datagram_bytes=1472`, at 349308c0. All ten replicas and the load shared one otherwise idle machine with 32 cores and one disk.
+The old five were killed as soon as the command ended. Each run made 8,000,268 calls, and checked every answer.
+
+| Run | Failed calls | All five took | Place vacant | Longest pause | p99 | Worst second's p99 |
+|---|---|---|---|---|---|---|
+| 1 | 0 | 8.3 s | 7 to 53 ms | 57 ms | 125 ms | 188 ms |
+| 2 | 0 | 10.8 s | 33 to 90 ms | 447 ms | 1,696 ms | 1,966 ms |
+| 3 | 0 | 6.2 s | 34 to 42 ms | 7 ms | 7.9 ms | 15 ms |
+
+Runs 1 and 2 were slow before the first replacement began, and the benchmark called run 2 void. The five new processes were then still touching 9 GB of memory on the same machine, which is the likely cause, but no run took it away.
+
 ## A group of one
 
 It cannot empty its only place. But it has nobody to disagree with either, so the voter names its successor in one entry and stops leading.
@@ -32,7 +45,7 @@ Listing the old incarnation among the names that the place has left mended that,
 
 ## The gap stays (known issue 86)
 
-Between the two entries the place is vacant. If two other replicas fail just then, the group stops until one returns. A script asserts that the gap is under 100 ms, with a round trip of 3 ms.
+Between the two entries the place is vacant. If two other replicas fail just then, the group stops until one returns. It lasted 7 to 90 ms above, and a script asserts that it is under 100 ms.
 Two ways to close it were thought through, and neither was built:
 
 - **Let the old and the new machine count together** for the place. That keeps commits going, but not elections: either may have the longest log, so both must be able to lead, and a leader is known only by its place.
@@ -53,3 +66,5 @@ A lone group's client that was stopped throughout the move still cannot find it 
 ## What the simulator showed
 
 One more byte in every status made `Overload.ARushOnSlowLinks...` miss its limit. The successor's mark moved to the header, where it takes no room while it is zero, so ordinary datagrams are as they were.
+
+1,700 seeds passed: 500 plain, 700 with rollbacks, 300 with an upgrade and 200 with slow snapshots. Seed 44 had failed through the harness, which gave restarted clients the new name while the old machine still led.
