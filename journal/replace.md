@@ -62,6 +62,9 @@ Replicas gossip the committed members of every group, and answer any client with
 - **`/readyz` stays 200 while any group answers.** Otherwise one group's outage would take every gateway out of its load balancer, and stop the other groups' sales.
 
 A lone group's client that was stopped throughout the move still cannot find it once all the old machines are off. It needs the new cluster file.
+So does one that has heard of a first recovery, if the machines that a second one fenced have restarted since: they then hear only generation 0.
+
+A test passed 20 times although fenced machines gave out no names, because all its machines shared one state directory. It failed once they ran slowly, and now each has its own.
 
 ## What the simulator showed
 

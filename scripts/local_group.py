@@ -43,7 +43,7 @@ class Group:
 
     def start_successor(self, replica: int) -> str:
         """Starts it on the same port of another address, and returns that."""
-        name = self.addresses[replica].replace("127.0.", "127.1.")
+        name: str = self.addresses[replica].replace("127.0.", "127.1.")
         home = self.folder / f"successor-{replica}"
         command = [str(TESSERA), "serve", "-c", str(self.config), "-g", "0", "-r", str(replica),
                    f"--name={name}", f"--data={home}/data", f"--marks={home}/marks", "--http=off"]

@@ -39,6 +39,16 @@ TEST_F(Gazetteers, NeverGoBackToEarlierMembersOrGenerations) {
   EXPECT_EQ(name_in(gazetteer), "c:1");
 }
 
+TEST_F(Gazetteers, KeepTheirNamesWhenOnlyAGenerationIsKnown) {
+  Gazetteer gazetteer;
+  gazetteer.learn(at("a:1", 10));
+  gazetteer.learn({1, Generation{7}, founding_membership(1)});
+  gazetteer.learn(at("b:1", 99));
+  EXPECT_EQ(name_in(gazetteer), "a:1");
+  gazetteer.learn(at("c:1", 5, 7));
+  EXPECT_EQ(name_in(gazetteer), "c:1");
+}
+
 TEST_F(Gazetteers, LeaveANameAloneThatTheGroupHasNotLeft) {
   Gazetteer gazetteer;
   gazetteer.learn(at("a:1", 10));

@@ -175,7 +175,8 @@ def give_up_the_old_hosts_and_let_them_boot():
 
 
 def test_hosts_that_were_not_fenced_sell_nothing_to_a_caller_that_knows_better():
-    _, _, web = give_up_the_old_hosts_and_let_them_boot()
+    cluster, _, web = give_up_the_old_hosts_and_let_them_boot()
+    promise(hold(cluster, timeout="2s").returncode != 0, "an old host answers the command line")
     seats = [{"section": "S1", "row": "1", "seat": "3"}]
     status, answer = web("POST", "/v1/events/gala/holds", {"buyer": "2", "seats": seats})
     promise(status in (429, 504), f"an old host answers: {answer}")

@@ -25,8 +25,8 @@ def start_successor(cluster, group, place, site=2):
     cluster.processes[home.name] = cluster.spawn(
         home.name, "serve", "--config", home / "cluster.toml", "--keys", cluster.folder / "keys",
         "--group", group, "--replica", place, "--name", name_of(group, place, site),
-        "--marks", home / "marks", prefix=("unshare", "--mount", "sh", "-c",
-                                           'mount -t tmpfs none /dev/shm && exec "$@"', "-"))
+        "--marks", home / "marks", env=os.environ | {"XDG_STATE_HOME": str(home)},
+        prefix=("unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm && exec "$@"', "-"))
     return f"{place}={name_of(group, place, site)}"
 
 
@@ -170,7 +170,7 @@ def test_fenced_machines_show_the_way_and_a_caller_never_goes_back():
     # The old generation is back as if it had never been fenced, and the new one is down.
     cluster.stop()
     roll_back(image, old.data, old.marks)
-    shutil.rmtree(os.environ["XDG_STATE_HOME"], ignore_errors=True)
+    shutil.rmtree(old.home / "state")
     bring_up(old)
     web = start_gateway()
     promise(web("POST", "/v1/events/evt_65536/holds", HOLD, key="2")[0] == 504, "it has gone back")

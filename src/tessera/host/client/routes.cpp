@@ -54,6 +54,7 @@ class Routes::Route final : public Network, private Directory {
   Route(Routes& routes, GroupId group, size_t replicas)
       : routes_(routes),
         group_(group),
+        replicas_(replicas),
         datagram_bytes_(routes.datagram_bytes(group)),
         channel_(
             {routes.endpoint_.run(), routes.options_.uid.value_or(Uid{}), routes.options_.role},
@@ -87,6 +88,8 @@ class Routes::Route final : public Network, private Directory {
     const Generation now = routes_.endpoint_.generation(group_);
     if (std::exchange(generation_, now) == now) return false;
     channel_.forget_members();
+    // At once, since this process may end before it has asked for the members.
+    routes_.gazetteer_->learn({group_, now, founding_membership(replicas_)});
     return true;
   }
 
@@ -101,6 +104,7 @@ class Routes::Route final : public Network, private Directory {
 
   Routes& routes_;
   GroupId group_;
+  size_t replicas_;
   size_t datagram_bytes_;
   channel::Channel channel_;
   Generation generation_ = routes_.endpoint_.generation(group_);

@@ -45,7 +45,11 @@ bool Gazetteer::take(const Whereabouts& heard) {
   }
   const auto known = groups_.find(heard.group);
   if (known != groups_.end() && known->second.version() >= heard.version()) return false;
-  groups_[heard.group] = heard;
+  Whereabouts taken = heard;
+  if (known != groups_.end() && heard.members.since == Index{}) {
+    taken.members.members = known->second.members.members;
+  }
+  groups_[heard.group] = std::move(taken);
   return true;
 }
 

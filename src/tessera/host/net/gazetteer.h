@@ -18,7 +18,8 @@ class Gazetteer {
   // host has, must not mislead a replica. So each role has a file of its own.
   static std::filesystem::path file_for(Uid cluster, KeyKind role);
 
-  // It never goes back to an older version.
+  // It never goes back to an older version. Members since index 0 say that only the generation is
+  // known, so it keeps the names that it has.
   void learn(const Whereabouts& heard);
 
   [[nodiscard]] std::optional<Whereabouts> of(GroupId group) const;

@@ -167,7 +167,8 @@ class Hold final : private recovery::HolderPorts {
   }
 
   void point_to(const recovery::Holding& ready) override {
-    whereabouts_.learn({options_.group, ready.lineage.generation, ready.log.history.membership});
+    if (ready.log.members.since > ready.log.commit) return;
+    whereabouts_.learn({options_.group, ready.lineage.generation, ready.log.members});
   }
 
   bool is_here(const std::string& name) override {
