@@ -73,7 +73,8 @@ def required_by(text):
     """Arguments that get a command past its parser."""
     values = {"hold": "hold_" + 16 * "0", "order": "ord_1", "--for": "1s",
               "file": scenario.ROOT / "workloads/onsale.toml",
-              "--replicas": "127.0.0.1:9000", "--address": "127.0.0.1:9000"}
+              "--replicas": "127.0.0.1:9000", "--address": "127.0.0.1:9000",
+              "address": "0=127.0.0.1:9000"}
     words = []
     for names, kind in re.findall(r"^  (\S+) (.*?)REQUIRED", text, re.MULTILINE):
         name = names.split(",")[-1]
@@ -83,7 +84,8 @@ def required_by(text):
 
 def test_a_flag_beats_its_variable_in_every_command():
     cluster = Cluster.init(2)
-    more = {"order": ["ord_1"], "event create": ["--grid", "1x1x1"], "dump-log": ["--orders"]}
+    more = {"order": ["ord_1"], "event create": ["--grid", "1x1x1"], "dump-log": ["--orders"],
+            "recover": ["--group", "0"]}
     Path("1").write_text("Section,Row,Seat,Price\nStalls,A,1,10\n")
     variables = os.environ | {"TESSERA_CONFIG": "by-variable", "TESSERA_KEYS": "by-variable"}
     commands = [[*words, *required_by(text), *more.get(" ".join(words), [])]
