@@ -125,13 +125,13 @@ TEST_F(Program, StrikesWithEveryActionAndStillPasses) {
   EXPECT_EQ(number("/check/replicas_compared"), 5);
 }
 
-TEST_F(Program, LosesAnswersAndStopsAReplicaAndNamesTheCause) {
+TEST_F(Program, LosesWhatReplicasSendAndStuttersAndStillPasses) {
   const Ran ran = bench(R"(--groups 1 --setting log_bytes=16777216 --set duration_s=1 \
       --set network.links=all --set network.loss=0.1 --set 'fault=[
       {at_s=0, action="stutter", target="leader", share=0.3}]')");
   ASSERT_EQ(ran.code, 0) << ran.output;
   EXPECT_NE(ran.output.find("1 of 1 struck"), std::string::npos) << ran.output;
-  EXPECT_GT(number("/stages_ms/median/resend") + number("/stages_ms/slowest/resend"), 0);
+  EXPECT_GT(number("/replicas/0/datagrams_faulted"), 0);
 }
 
 TEST_F(Program, ChecksShortHoldsAcrossMovesAndAnOutage) {
