@@ -1,4 +1,5 @@
 // Planned restarts under load, and what comes with them on a busy machine.
+#include "sim/harness/records.h"
 #include "sim/scenario.h"
 
 namespace tessera::sim {
@@ -62,10 +63,14 @@ TEST_P(Restarts, AReplicaThatStillReplaysIsNoStandby) {
 
   const Instant struck = world->now();
   const uint64_t probes = world->clients().traffic().probes;
+  // Or a client's nudge would fetch the answers that the standby owes.
+  world->fabric().set_filter(
+      [](const Packet& packet, Address /*to*/) { return describe(packet).starts_with("Probe"); });
   node(before_it).paces().apply.hung = true;
   wait(500ms);
   EXPECT_EQ(world->clients().traffic().probes, probes);
   EXPECT_LT(waits_since(struck).back(), 35ms);
+  world->fabric().set_filter({});
 }
 
 TEST_P(Restarts, OfAllFiveShedNoCallThatHasWaitedForThem) {
