@@ -298,6 +298,11 @@ storage::DirectoryOptions Host::options() {
 
 void Host::init() { storage::found(disk_, kHostData, options().owner); }
 
+void Host::set_file(std::vector<std::string> file) {
+  file_ = std::move(file);
+  addresses_ = addresses_of(file_);
+}
+
 void Host::soon(Action action) {
   site_.scheduler.after(0us, [this, kills = kills_, action = std::move(action)] {
     if (kills == kills_) action();

@@ -30,6 +30,8 @@ class Host {
 
   // As `tessera init`.
   void init();
+  // Gives it another cluster file, for its next start.
+  void set_file(std::vector<std::string> file);
   // These two do nothing if it is up. If its disk fails, it loses power.
   void start();
   void lend();

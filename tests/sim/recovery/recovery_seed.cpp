@@ -224,7 +224,12 @@ class RecoveryPlay {
     for (Recovering& command : site_.commands()) command.fiber.reset();
     site_.call_loss = site_.late_fences = 0;
     site_.mend();
-    site_.start(files_.back());
+    for (Host* host : members()) {
+      // Its file may be from a command that was refused, with names that the group never had.
+      if (host->ip() < site_.places) continue;
+      host->kill();
+      host->set_file(files_.back());
+    }
     recovery::Plan plan{random_.element(files_), files_.back()};
     for (Host* host : site_.hosts()) {
       host->disk().repair();

@@ -89,7 +89,7 @@ void FoundingState::close() {
 
 void FoundingState::keep(std::shared_ptr<state::Backend> backend) {
   const std::lock_guard lock(mutex_);
-  exports_.clear();
+  offers_.clear();
   backend_ = std::move(backend);
 }
 
@@ -157,29 +157,42 @@ void FoundingState::fetch(const recovery::Fetch& fetch, const config::Keys& keys
   run(job, std::move(done));
 }
 
+// Each has a thread, so that neither the holder nor another copy waits for its reads of the disk.
+struct FoundingState::Offer {
+  Offer(std::shared_ptr<const state::Export> frozen, net::Mailbox& home)
+      : files(std::move(frozen)), reader("offer", home) {}
+
+  std::shared_ptr<const state::Export> files;
+  Worker reader;
+};
+
 BackupSource::Files FoundingState::state_files() {
-  return {
-      .open =
-          [this](uint64_t id, const std::function<void(Snapshot)>& opened) {
-            const std::lock_guard lock(mutex_);
-            opened(backend_ ? (exports_[id] = backend_->export_newest())->snapshot() : Snapshot{});
-          },
-      .read =
-          [this](uint64_t id, const std::string& file, uint64_t offset, uint32_t size,
-                 const std::function<void(Bytes)>& done) {
-            const std::lock_guard lock(mutex_);
-            const auto found = exports_.find(id);
-            try {
-              done(found == exports_.end() ? Bytes() : found->second->read(file, offset, size));
-            } catch (const state::Damaged&) {
-              done({});
-            }
-          },
-      .close =
-          [this](uint64_t id) {
-            const std::lock_guard lock(mutex_);
-            exports_.erase(id);
-          }};
+  const auto open = [this](uint64_t id, const std::function<void(Snapshot)>& opened) {
+    const std::lock_guard lock(mutex_);
+    if (!backend_) return opened({});
+    offers_[id] = std::make_shared<Offer>(backend_->export_newest(), home_);
+    opened(offers_[id]->files->snapshot());
+  };
+  const auto read = [this](uint64_t id, const std::string& file, uint64_t offset, uint32_t size,
+                           const std::function<void(Bytes)>& done) {
+    const std::lock_guard lock(mutex_);
+    const auto found = offers_.find(id);
+    if (found == offers_.end()) return done({});
+    found->second->reader.post([=, this, files = found->second->files] {
+      Bytes bytes;
+      try {
+        bytes = files->read(file, offset, size);
+      } catch (const state::Damaged& damage) {
+        spdlog::warn("the next generation's state is damaged: {}", damage.what());
+      }
+      home_.post([done, bytes = std::move(bytes)]() mutable { done(std::move(bytes)); });
+    });
+  };
+  const auto close = [this](uint64_t id) {
+    const std::lock_guard lock(mutex_);
+    offers_.erase(id);
+  };
+  return {open, read, close};
 }
 
 BackupSource::Files FoundingState::log_files() {

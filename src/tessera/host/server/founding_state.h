@@ -31,6 +31,7 @@ class FoundingState {
   void close_idle(Instant now);
 
  private:
+  struct Offer;
   using Job = std::function<void(const std::shared_ptr<state::Backend>&, const std::stop_token&)>;
 
   void run(Job job, Done done);
@@ -46,7 +47,7 @@ class FoundingState {
   std::stop_source called_off_;
   std::mutex mutex_;  // Of the next two, which the worker drops before it makes another.
   std::shared_ptr<state::Backend> backend_;
-  std::map<uint64_t, std::shared_ptr<const state::Export>> exports_;
+  std::map<uint64_t, std::shared_ptr<Offer>> offers_;
   Bytes encoded_log_;
   BackupSource state_;
   BackupSource log_;

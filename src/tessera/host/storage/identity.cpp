@@ -47,7 +47,7 @@ std::optional<Identity> read_spare_identity(Disk& disk, const Path& folder) {
 }
 
 std::optional<Identity> read_newest_identity(Disk& disk, const Path& folder) {
-  const auto identity = read_identity(disk, folder);
+  auto identity = read_identity(disk, folder);
   if (!identity || !identity->unused()) return identity;
   const auto spare = read_spare_identity(disk, folder);
   return spare && spare->owner == identity->owner ? spare : identity;

@@ -13,7 +13,6 @@ constexpr size_t kErasTold = 64;
 
 CheckpointMeta abridged(CheckpointMeta history) {
   history.elections.clear();
-  history.membership = {};
   if (history.eras.size() > kErasTold) {
     history.eras.erase(history.eras.begin(), history.eras.end() - kErasTold);
   }

@@ -350,8 +350,9 @@ class Recoverer {
                   log.last,
                   log.history.chain};
       std::vector<std::string> builders = verdict.logs;
-      std::ranges::stable_partition(builders, [&](const auto& name) { return name == source; });
-      std::ranges::stable_partition(builders,
+      std::stable_partition(builders.begin(), builders.end(),
+                            [&](const auto& name) { return name == source; });
+      std::stable_partition(builders.begin(), builders.end(),
                                     [&](const auto& name) { return !answers_.at(name).diverged; });
       for (const std::string& builder : builders) {
         if (answers_.at(builder).diverged && !lossy) break;  // Its state may be the wrong one.
