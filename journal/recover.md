@@ -66,8 +66,34 @@ A second reader (a model) found 14 holes in the first design, which is in commit
 It runs the real `Recoverer`, `Holder`, `HeldDirectory` and replicas. Its books check that each state built without a loss has all that earlier generations ever confirm, before or after.
 
 - The first 200 seeds showed that the command skipped a move if the operator had already written the new names into the cluster file. It took the file's word for where the group was.
+- Founders whose own cluster files came from an earlier, refused command looked for their peers at names that the group never had. The founding members now list those names as left.
+- With two cluster files in use, three ready replicas agreed with the operator, and the command skipped a group that was split over its addresses. Now all ready ones must agree.
+- A machine that was fenced for one generation, and was down while the next was founded, never joined, since it asked only the names that it knew. A holder now also hears who calls it.
 
-SEEDS
+None of these lost a sale.
+
+| Planted bug | Seeds of the first 150 that lost a sale |
+|---|---|
+| Machines that leave the group are surveyed, but not fenced | 23 |
+| A start forgets the fence | 12 |
+| Three fences are enough | 22 |
+| Earlier charters are ignored | 0 at first |
+
+The last needs an old cluster file and a partition from the new machines, which chance seldom brought together. The seeds now have that as a step, and the test of each bug fails unless a seed notices it.
+
+## A minute for 1 GB
+
+One group with the default log took purchases of 16 KB until its state had 1 GB. Three replicas were then killed, and started on empty directories. The times run from the command to the first sale.
+All five shared one disk and a machine of 32 cores with other work, and the build was `-O1`. Each is a single run, so they are upper bounds and no comparison.
+
+| Version | Load average | Fence | Build | Copy to four | Start | In all |
+|---|---|---|---|---|---|---|
+| The holder's thread reads the disk for all copies | 60 | 1.5 s | 6.4 s | 42.9 s | 8.0 s | 58.8 s |
+| Four streams for each copy | 90 to 130 | 1.2 s | 5.0 s | Failed, or under half in 60 s | | |
+| One reading thread for each copy | 125 | 1.5 s | 4.5 s | 23.6 s | 8.3 s | 37.9 s |
+
+The first guess was that one stream waits too much for round trips, and the second that repeated requests swamped the holder. Both were wrong: the holder's thread was waiting for the disk.
+An export reads a MiB ahead into one buffer, so four streams in different files made it read a MiB for each 60 KiB. Most of the start is laying out a new log.
 
 ## Rejected
 

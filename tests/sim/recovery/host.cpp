@@ -150,6 +150,8 @@ class Host::Hold final : private recovery::HolderPorts {
         lent_(lent),
         process_(
             site_.scheduler, [] {}, [] { return kNever; }),
+        socket_(site_.fabric, host.addresses_[host.place_], Run{},
+                [this](const PacketPtr& packet) { receive(packet); }),
         directory_(host.disk_, host.options(), std::bind_front(&Hold::checkpoint_in, this)),
         holder(describe_files(), directory_.fence(), *this) {
     tick();
@@ -171,6 +173,12 @@ class Host::Hold final : private recovery::HolderPorts {
     files.lent = lent_;
     files.names = host_.file_;
     return files;
+  }
+
+  void receive(const PacketPtr& packet) {
+    if (failed || packet->key != KeyKind::kReplica || packet->message.empty()) return;
+    host_.guard(
+        [&] { holder.on_called_by(site_.generation_of.at(packet->run), name_at(packet->from)); });
   }
 
   void tick() {
@@ -270,6 +278,7 @@ class Host::Hold final : private recovery::HolderPorts {
   uint64_t jobs_ = 0;
   std::shared_ptr<state::MemoryBackend> made_;
   Process process_;
+  Socket socket_;
   holding::HeldDirectory directory_;
 
  public:

@@ -60,6 +60,9 @@ class Hold final : private recovery::HolderPorts {
       for (const Link::Port port : {Link::Port::kData, Link::Port::kControl}) {
         link_.receive(port, [this](const Datagram& datagram) { on_datagram(datagram); });
       }
+      if (const auto& later = link_.later_generation(); later && later->at != Address{}) {
+        holder_.on_called_by(later->generation, config::to_string(later->at));
+      }
       mailbox_.run_tasks();
       if (!over_) founding_.close_idle(net::now());
       link_.flush(false);

@@ -26,6 +26,10 @@ const Holding& Holder::on_call(const Call& call) {
   return holding_;
 }
 
+void Holder::on_called_by(Generation generation, const std::string& name) {
+  if (!over_ && !holding_.lent) handle(PutFence{hearsay(generation, {name})});
+}
+
 void Holder::handle(const PutFence& put) {
   std::vector<Charter>& charters = fence_.charters;
   // It may have heard of a generation before the charter came.

@@ -62,6 +62,9 @@ class Holder {
   Holder(Holding files, Fence fence, HolderPorts& ports);
 
   const Holding& on_call(const Call& call);
+  // A replica of that generation looks for this holder's place here. It may be one that the holder
+  // knows nothing of, if it was down during that recovery.
+  void on_called_by(Generation generation, const std::string& name);
   // Call it a few times a second.
   void poll(Instant now);
 

@@ -141,7 +141,8 @@ class Recoverer {
     for (size_t place = 0; place < plan_.names.size(); ++place) {
       const Holding* holder = at_seat(place);
       if (holder == nullptr || holder->phase != Phase::kReady) continue;
-      if (holder->lineage.generation == newest && has_planned_names(*holder)) ++ready;
+      if (holder->lineage.generation != newest || !has_planned_names(*holder)) return std::nullopt;
+      ++ready;
     }
     return ready >= quorum() ? std::optional(newest) : std::nullopt;
   }
@@ -353,7 +354,7 @@ class Recoverer {
       std::stable_partition(builders.begin(), builders.end(),
                             [&](const auto& name) { return name == source; });
       std::stable_partition(builders.begin(), builders.end(),
-                                    [&](const auto& name) { return !answers_.at(name).diverged; });
+                            [&](const auto& name) { return !answers_.at(name).diverged; });
       for (const std::string& builder : builders) {
         if (answers_.at(builder).diverged && !lossy) break;  // Its state may be the wrong one.
         ports_.say(fmt::format("Building the state at {}, from the log of {}, to index {}", builder,
