@@ -6,6 +6,8 @@ namespace tessera::sim {
 namespace {
 
 constexpr Ip kTills = 3;
+// Well over a story's faults, and the settlements after them.
+constexpr Duration kLongestCall = 40s;
 
 api::Consumer books() { return {"books", 1}; }
 
@@ -30,10 +32,15 @@ void BoxOffice::call(api::EventId scope, const api::Command& command, const Then
 void BoxOffice::call(Caller& caller, api::EventId scope, const api::Command& command,
                      const Then& then) {
   ++open_;
+  const auto answered = std::make_shared<bool>();
+  cluster_.scheduler().after(kLongestCall, [answered, scope, name = api::name_of(command)] {
+    require(*answered, "progress: {} to event {} gets no answer", name, scope);
+  });
   caller.insist(
       scope, command,
-      [this, scope, then, number = ++calls_, began = cluster_.now(), earlier = positions_[scope]](
-          const std::optional<api::Result>& result, Stamp stamp) {
+      [this, scope, then, answered, number = ++calls_, began = cluster_.now(),
+       earlier = positions_[scope]](const std::optional<api::Result>& result, Stamp stamp) {
+        *answered = true;
         --open_;
         require(!limits_.contains(scope) || cluster_.now() <= began + limits_[scope],
                 "bystander: a call to event {} has taken {} ms", scope,

@@ -29,6 +29,11 @@ class BoxOffice {
   [[nodiscard]] const std::vector<api::EventId>& events() const { return events_; }
   [[nodiscard]] size_t open() const { return open_; }
   [[nodiscard]] uint64_t calls() const { return calls_; }
+  // The serial number of the last that has been reserved, or 0.
+  [[nodiscard]] uint64_t newest_series() const {
+    const api::EventId last = names_.empty() ? 0 : api::tenant_of(names_.rbegin()->first);
+    return api::is_series(last) ? api::serial_of(last & ~api::kSeriesBit) : 0;
+  }
   // Whether group 0 has had a loss between the two steps of its creation.
   [[nodiscard]] bool straddles_a_loss(api::EventId event) const {
     return straddling_.contains(event);

@@ -4,6 +4,7 @@
 #include "sim/cluster/faults.h"
 #include "sim/cluster/movers.h"
 #include "sim/harness/violation.h"
+#include "tessera/tickets/inventory/numbering.h"
 
 namespace tessera::sim {
 namespace {
@@ -59,6 +60,7 @@ class LossStory {
   GroupId draw_group() { return static_cast<GroupId>(random_.below(cluster_.size())); }
 
   void open() {
+    latecomer_.set_news_delay(1h, Instant::min());
     movers_.set_news_delay(random_.one_of<Duration>({0ms, 300ms, 3s}));
     Weather& weather = cluster_.fabric().weather();
     weather.delay = random_.one_of<Duration>({30us, 500us, 1500us});
@@ -94,7 +96,10 @@ class LossStory {
     office_.order(steady_ = office_.events().front(), api::PinEvent{});
     cluster_.run_until("its pin", kLossesSettleLimit, [&] { return office_.open() == 0; });
     office_.expect_answers(steady_, 1s);
-    cluster_.repeat(100ms, [this] { return office_.buy(steady_), buying_; });
+    cluster_.repeat(100ms, [this] {
+      if (buying_) office_.buy(steady_);
+      return buying_;
+    });
   }
 
   void set_clocks(GroupId id) {
@@ -152,13 +157,29 @@ class LossStory {
     const size_t back = random_.skewed(0, fate.checkpoints.size() - 1);
     cluster_.scheduler().after(
         stops ? random_.skewed(0ms, 1s) : 0ms,
-        [this, id, remains = fate.checkpoints.rbegin()[static_cast<ptrdiff_t>(back)]] {
-          fates_[id].is_down = false;
-          if (cluster_.group(id).state >= api::GroupState::kClosed) return restart(id);
-          former_.push_back(&cluster_.group(id));
-          cluster_.recover(remains);
-          set_clocks(id);
+        [this, remains = fate.checkpoints.rbegin()[static_cast<ptrdiff_t>(back)]] {
+          recover(remains);
         });
+  }
+
+  void recover(const Cluster::Remains& remains) {
+    const GroupId id = remains.of->id;
+    // Known issue 76: each series takes up a second of the clock's numbers.
+    const UnixMs clock = true_time(cluster_.now() + fates_[id].clock_error);
+    if (id == api::kHeir &&
+        office_.newest_series() >= inventory::count_by_clock(clock, inventory::kSlowLeapPerMs))
+      return cluster_.scheduler().after(100ms, [this, remains] { recover(remains); });
+    fates_[id].is_down = false;
+    if (cluster_.group(id).state >= api::GroupState::kClosed) return restart(id);
+    former_.push_back(&cluster_.group(id));
+    cluster_.recover(remains);
+    set_clocks(id);
+    for (const api::EventId event : former_.back()->selling) {
+      const Operation move = operation_on(event, api::MoveEvent{draw_group()});
+      cluster_.scheduler().after(random_.between(0ms, 1500ms), [this, move] {
+        if (buying_) latecomer_.call(move, 1s, [](const channel::Completion&) {});
+      });
+    }
   }
 
   void restart(GroupId id) {
@@ -271,6 +292,8 @@ class LossStory {
   Cluster cluster_;
   Random& random_;
   Caller chief_;  // The operator.
+  // An operator who hears of no recovery, and so has old machines move their events.
+  Caller latecomer_{cluster_, Cluster::kFirstClientIp + 4, KeyKind::kOperator, cluster_.size()};
   Ledger ledger_{cluster_};
   BoxOffice office_{cluster_, ledger_};
   Movers movers_;

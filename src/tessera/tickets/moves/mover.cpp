@@ -235,13 +235,14 @@ void Mover::tell_partners() {
 }
 
 std::vector<std::string> Mover::stalls() const {
-  if (agenda_.unsettled) {
-    const std::optional<GroupId> silent = settler_ ? settler_->silent() : std::nullopt;
-    if (!silent) return {"its group was recovered with a loss, and sells once it has settled"};
-    return {fmt::format(
-        "its group was recovered with a loss, and sells nothing until group {} answers, in format "
-        "{}. If that group has retired or never started, mark it as retired in this cluster file",
-        *silent, api::kSettlementFormat)};
+  if (settler_) {
+    const std::optional<GroupId> silent = settler_->silent();
+    if (!silent || settler_->began() > now_ - kStalledAfter)
+      return {"its group was recovered with a loss, and sells once it has settled"};
+    return {
+        fmt::format("its group was recovered with a loss, and sells nothing until group {} "
+                    "answers, in format {}",
+                    *silent, api::kSettlementFormat)};
   }
   // One sentence for each target, since a status must fit its datagram.
   std::map<GroupId, std::pair<api::EventId, size_t>> first_and_count;

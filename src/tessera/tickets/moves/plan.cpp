@@ -1,7 +1,5 @@
 #include "tessera/tickets/moves/plan.h"
 
-#include "tessera/tickets/inventory/numbering.h"
-
 namespace tessera::moves {
 namespace {
 
@@ -9,7 +7,17 @@ using api::Fate;
 using Stakes = std::span<const Stake>;
 
 // More attempts to move one event than a lost part can have had.
-constexpr uint64_t kEpochLeap = uint64_t{1} << 20;
+constexpr uint64_t kEpochLeap = uint64_t{1} << 16;
+// Room for the leaps of all the rounds and settlers that follow one loss.
+constexpr uint64_t kEpochsPerLoss = 64 * kEpochLeap;
+
+// It passes the epochs of earlier settlements, even if a later loss has left no stake that shows
+// them: each loss raises the upper half of its group's generation.
+uint64_t least_epoch_after(std::span<const api::Loss> losses) {
+  uint64_t sum = 0;
+  for (const api::Loss& loss : losses) sum += number(loss.generation) >> 32;
+  return sum * kEpochsPerLoss;
+}
 
 // Where a stake says that its event is. Of two words, that with the higher epoch is the later.
 struct Word {
@@ -240,9 +248,8 @@ class Planner {
 
 }  // namespace
 
-Plan plan_settlement(GroupId own, const Survey& survey, std::vector<Stake> stakes, UnixMs now) {
-  // By the clock too, in case an earlier settlement is among what was lost.
-  uint64_t epoch = inventory::count_by_clock(now, inventory::kSlowLeapPerMs);
+Plan plan_settlement(GroupId own, const Survey& survey, std::vector<Stake> stakes) {
+  uint64_t epoch = least_epoch_after(survey.losses);
   api::EventId newest = 0;
   for (const Stake& stake : stakes) {
     epoch = std::max(epoch, stake.epoch + kEpochLeap);

@@ -39,7 +39,7 @@ struct Plan {
   uint64_t epoch = 0;  // For the revivals.
 };
 
-// For the unsettled group `own`, whose log time is `now`.
-Plan plan_settlement(GroupId own, const Survey& survey, std::vector<Stake> stakes, UnixMs now);
+// For the unsettled group `own`.
+Plan plan_settlement(GroupId own, const Survey& survey, std::vector<Stake> stakes);
 
 }  // namespace tessera::moves

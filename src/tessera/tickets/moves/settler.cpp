@@ -23,9 +23,10 @@ void in_pages(const std::vector<Item>& items, Add add) {
 
 Instant Settler::poll(const Agenda& agenda, Instant now) {
   if (const std::optional<Duration> pause = std::exchange(pause_, {})) due_ = now + *pause;
+  began_ = std::min(began_, now);
   if (round_) return kNever;
   if (now < due_) return due_;
-  round_ = std::make_shared<Sitting>(Sitting{agenda.pass, agenda.time});
+  round_ = std::make_shared<Sitting>(Sitting{agenda.pass});
   // Its own group comes first, and tells it of the loss.
   round_->survey.groups[group_];
   bar();
@@ -87,7 +88,10 @@ Survey Settler::survey() const {
       const bool has_nothing =
           !accepted && !heir.unsettled && heir.first_waiting && group >= *heir.first_waiting;
       if (heir.roster.is_gone(group) || has_nothing) continue;
-      if (ports_.names_of(group) == std::vector<std::string>()) {
+      // The cluster file's word stands only if group 0 has closed the group, or may have.
+      const bool may_be_closed =
+          heir.unsettled || std::ranges::count(heir.roster.closed, group) > 0;
+      if (may_be_closed && ports_.names_of(group) == std::vector<std::string>()) {
         next.retired.push_back(group);
         continue;
       }
@@ -133,9 +137,8 @@ void Settler::read(GroupId group, api::EventId after) {
 
 void Settler::rule() {
   Sitting& round = *round_;
-  const Plan plan =
-      plan_settlement(group_, round.survey,
-                      std::exchange(round.stakes, {}).value_or(std::vector<Stake>()), round.time);
+  const Plan plan = plan_settlement(group_, round.survey,
+                                    std::exchange(round.stakes, {}).value_or(std::vector<Stake>()));
   const auto add = [&](GroupId to, Step step) { round.steps.emplace_back(to, std::move(step)); };
   // The findings come first, since a later round cannot tell what this one has mended.
   in_pages(plan.findings, [&](auto page) { add(group_, Report{std::move(page)}); });

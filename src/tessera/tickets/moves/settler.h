@@ -17,13 +17,13 @@ class Settler {
 
   // Call after any completion. Returns when to poll again.
   Instant poll(const Agenda& agenda, Instant now);
+  [[nodiscard]] Instant began() const { return began_; }
   // The group that last failed to answer, until it does.
   [[nodiscard]] std::optional<GroupId> silent() const { return silent_; }
 
  private:
   struct Sitting {
     Uid pass;
-    UnixMs time = 0;
     Survey survey;
     std::set<GroupId> awaited;
     std::map<GroupId, Account> accounts;
@@ -46,6 +46,7 @@ class Settler {
   MoverPorts& ports_;
   std::shared_ptr<Sitting> round_;  // Null between two. Answers to an earlier one are ignored.
   std::optional<Duration> pause_;   // From the next poll until the next round.
+  Instant began_ = kNever;
   Instant due_ = Instant::min();
   std::optional<GroupId> silent_;
 };

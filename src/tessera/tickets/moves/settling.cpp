@@ -146,7 +146,7 @@ api::StepTaken Settling::take(const Relist& step, Stamp /*stamp*/) {
 api::StepTaken Settling::take(const Reopen& step, Stamp stamp) {
   using Closure = inventory::Catalogue::Closure;
   if (!holdings_.group.is_unsettled()) return {};
-  // Clients may remember epochs of the lost part, and believe no report with a lower one.
+  // The lost part may turn up in a later recovery. Its epochs must not pass those from now on.
   for (const auto& [event, known] : holdings_.tenants.records()) {
     if (known.stay != Stay::kHere) continue;
     holdings_.tenants.of(event).call_off_move();

@@ -50,7 +50,7 @@ Duration search_gap(Duration so_far) {
 
 api::Elsewhere Router::home_of(api::EventId scope) const {
   const auto found = homes_.empty() ? homes_.end() : homes_.find(api::tenant_of(scope));
-  return found != homes_.end() ? found->second : api::Elsewhere{api::group_of(scope)};
+  return found != homes_.end() ? found->second.place : api::Elsewhere{api::group_of(scope)};
 }
 
 Router::Group* Router::reach(GroupId& group) {
@@ -164,10 +164,15 @@ void Router::on_end(uint32_t ticket, const channel::Completion& completion) {
   park(ticket, std::move(call));
 }
 
-bool Router::learn(api::EventId event, api::Elsewhere place) {
+bool Router::learn(api::EventId event, api::Elsewhere place, Instant asked) {
   const auto age = [](api::Elsewhere at) { return std::pair(at.epoch, !at.underway); };
-  if (age(place) <= age(home_of(event))) return false;
-  homes_[api::tenant_of(event)] = place;
+  const api::Elsewhere known = home_of(event);
+  if (age(place) <= age(known)) {
+    const auto found = homes_.find(api::tenant_of(event));
+    if (age(place) == age(known) && place.group == known.group) return false;
+    if (found == homes_.end() || asked <= found->second.learned) return false;
+  }
+  homes_[api::tenant_of(event)] = {place, now_};
   if (on_move) on_move(api::tenant_of(event), place);
   return true;
 }
@@ -200,7 +205,8 @@ void Router::on_located(GroupId from, const std::vector<api::EventId>& events,
   bool any_news = false;
   for (size_t at = 0; at < events.size(); ++at) {
     const api::Elsewhere place = located.places[at];
-    const bool news = learn(events[at], place);
+    const bool has_it = place.group == from && !place.underway;
+    const bool news = learn(events[at], place, has_it ? asked : Instant::min());
     any_news |= news;
     const auto wait = waits_.find(events[at]);
     if (wait == waits_.end()) continue;

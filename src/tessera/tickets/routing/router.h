@@ -77,6 +77,10 @@ class Router {
     bool has_news = false;  // For the search: an event that is not in `sought`.
     absl::flat_hash_set<api::EventId> sought;
   };
+  struct Home {
+    api::Elsewhere place;
+    Instant learned;
+  };
   // An event that no group owns up to just now.
   struct Wait {
     std::vector<std::pair<uint32_t, channel::Call>> calls;
@@ -98,8 +102,9 @@ class Router {
   void on_end(uint32_t ticket, const channel::Completion& completion);
   void end(uint32_t ticket, channel::Completion completion);
   void hear(GroupId group);
-  // Returns whether it was news.
-  bool learn(api::EventId event, api::Elsewhere place);
+  // Returns whether it was news. A group that says that it has the event itself is believed
+  // whatever the epoch, if it was `asked` after the last news: a loss may have undone that.
+  bool learn(api::EventId event, api::Elsewhere place, Instant asked = Instant::min());
   void ask(GroupId group, std::vector<api::EventId> events, bool is_search);
   void on_located(GroupId from, const std::vector<api::EventId>& events,
                   const api::Located& located, Instant asked);
@@ -115,7 +120,7 @@ class Router {
   std::vector<Open> open_;
   std::deque<Group> groups_;
   // Of those that have left their birthplace.
-  absl::flat_hash_map<api::EventId, api::Elsewhere> homes_;
+  absl::flat_hash_map<api::EventId, Home> homes_;
   std::map<api::EventId, Wait> waits_;
   std::multimap<Instant, std::pair<uint32_t, channel::Call>> put_off_;  // By when each is due.
   size_t parked_bytes_ = 0;                                             // Of both.

@@ -1,0 +1,56 @@
+# Settling after a loss
+
+**Problem.** A group R that is [recovered](recover.md) from an old log has forgotten moves that the others remember. It may sell an event that
+left it, deny one that came, and give out numbers again. `restore` solves this offline, with every group stopped. Here the others must go on selling and moving.
+
+[The manual](../docs/state.md#settling-after-a-loss) has the steps. This entry has the argument, and what was changed from the first design.
+
+## The argument
+
+A **word** is a stake's epoch and the group that it names. A frozen copy names its target at the next epoch, unless its own group is unsettled.
+A group is **sound** if it answered, is settled, and has not closed while group 0 is unsettled.
+
+1. **After the bars, no event enters or leaves an unsettled group.** Such a group takes no step of a move. A step from its earlier generation lacks the loss, and is refused.
+   A step to that generation names the loss, and is refused there. Moves towards it that had not frozen are ended by the bar.
+   A `Leave` or `Undo` that rests on an earlier answer may still come. That answer was true, so it is safe, and it only fails a `Revive`.
+2. **The reading counts only if the survey before it equals the survey after it.** So each group that is unsettled in the ruling was so throughout, and all had barred all losses first.
+   Without the second look, a group could settle and receive an event in mid-reading, and a stale copy elsewhere would be started beside it.
+3. **If the event lives among sound groups, the highest word names one.** The group that had it at the bar keeps a word above all that name unsettled groups, and later words name only sound ones. R yields.
+4. **Otherwise no copy can change but by a `Leave`, an `Undo` or a `Revive`.** The newest whole copy becomes the home, if its stake is unchanged. R drops its own copy only after that.
+   Two settlers choose differently only if the newer copy was dropped between their readings, and then the `Revive` of that one fails. A loss could bring it back, so a ruling is refused wherever a later loss is known.
+5. **An unsettled group's epochs never rise,** except by a ruling. Calling off its moves at once would raise its word to e + 2, above the e + 1 at which the event may be selling.
+
+A round keeps nothing. The findings are logged before the rulings, since the next round cannot see what this one mended.
+
+## What differs from the first design
+
+| First design | As built | Why |
+|---|---|---|
+| A step names the generations of all answers that it rests on | It carries its sender's list of losses | Point 1. The list is empty until the first loss, so groups of two formats still talk |
+| The offline build leaps the index | Positions leap inside the service, as a standby's do | `recover` needs one call, and holds stand still for free |
+| A creation carries its catalogue entry | Group 0 lists the event without a name, and refuses its manifest until it has one | It also covers events that older programs created, and clients need not know a group's format. It costs a rename |
+| Only ruled events get a new epoch | All of R's do, those without a record by one number for the group | The lost part can turn up in a later recovery, with failed attempts that no other group heard of |
+| `Rule` | `Revive`, `Redirect` and `Relist` | Only the first needs a condition, and only the second needs `entered` (hole 1) |
+
+`restore` shares the stakes, the choice of the newest copy, `settle_in`, the enrolment and the leaps. It keeps its own rulings, since its copies stand still and it may refuse a backup.
+
+Rejected: halting all moves during a settlement. The reading would be a snapshot, but a settler that died would leave other groups' frozen events unsold.
+
+## What the seeds found
+
+`tessera-sim --losses` makes the loss itself, from any earlier checkpoint of any generation, and leaves the old machines running in four cases of ten.
+
+- **The balancer drained a group while it was unsettled,** since it reported `waiting` together with its events. The orders were put off, and ran once it had settled.
+- **A caller waited for ever** in about 1 seed of 100. It remembered a move of which no group had any trace, and believed no lower epoch. I first blamed the size of the leap of epochs, which was wrong:
+  an event that exists nowhere has no epoch to raise. A caller now believes a group that says it has the event, if it asked after its last news.
+- **Series outrun the clock.** Each takes 1.024 s of serial numbers, so two losses of group 0 within seconds can give one ID twice. The seeds now wait for the clock, and known issue 76 says so.
+
+RESULTS
+
+## Still open
+
+- Known issue 76 is not of this kind. Dates have 16 bits and series 31, which no leap fits. Only a limit on how fast they are created would end it.
+- Known issue 85: a date's number does not tell its age, so no group can refuse its late creation.
+- A group that is added after the settlement has no bar, so unfenced machines with a majority could move an event to it.
+- If group 0 loses a bequest, it loses the stored refusals in it, and an event that the retired group archived can come back from an older copy.
+- The seeds do not run the real `Recoverer`, whose simulator has one group. Tests on real processes join the two.
