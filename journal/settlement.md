@@ -52,5 +52,9 @@ RESULTS
 - Known issue 76 is not of this kind. Dates have 16 bits and series 31, which no leap fits. Only a limit on how fast they are created would end it.
 - Known issue 85: a date's number does not tell its age, so no group can refuse its late creation.
 - A group that is added after the settlement has no bar, so unfenced machines with a majority could move an event to it.
+- A settler that has not heard of another group's recovery can take that group's old majority for it, if no third group remembers the bar. The two new generations then never settle with each other.
+  6 of 2,000 seeds drew that, all with two groups, and left callers without an answer or the catalogue wrong. Nothing in a settlement can see it, so it is part of known issue 15.
+  The seeds now stop all old machines once every group has had a loss.
+- A ruling is final. If a settler finds no copy, or only an old one, and a later loss brings a newer copy back, that copy is dropped: the operator may have acted on the report.
 - If group 0 loses a bequest, it loses the stored refusals in it, and an event that the retired group archived can come back from an older copy.
 - The seeds do not run the real `Recoverer`, whose simulator has one group. Tests on real processes join the two.

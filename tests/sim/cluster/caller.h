@@ -26,11 +26,10 @@ class Caller final : private routing::Channels {
   void learn(const api::GroupNames& names, bool /*current*/) override {
     known_.insert(names.group);
   }
-  // It hears of each recovery after `known` this much later, and until then calls the old machines.
-  void set_news_delay(Duration delay, Instant known) {
-    news_delay_ = delay;
-    informed_ = known;
-  }
+  // It hears of each recovery this much later, and until then calls the old machines.
+  void set_news_delay(Duration delay) { news_delay_ = delay; }
+  // It runs on a machine of that generation, and so calls no other of that group.
+  void keep_to(const Cluster::Group& own) { own_ = &own; }
   bool can_reach(api::EventId scope) { return router_.can_reach(scope); }
   Process& process() { return process_; }
 
@@ -47,7 +46,8 @@ class Caller final : private routing::Channels {
   bool is_retired(GroupId group) override { return retired_.contains(group); }
 
   const Cluster::Group& as_heard(GroupId group) {
-    return cluster_.group_as_of(group, std::max(informed_, cluster_.now() - news_delay_));
+    if (own_ != nullptr && own_->id == group) return *own_;
+    return cluster_.group_as_of(group, cluster_.now() - news_delay_);
   }
   // Sends the calls that are open with an earlier generation to the new one.
   void follow_recoveries();
@@ -65,7 +65,7 @@ class Caller final : private routing::Channels {
   Process process_;
   Socket socket_;
   Duration news_delay_{};
-  Instant informed_ = Instant::min();
+  const Cluster::Group* own_ = nullptr;
   std::deque<Route> all_routes_;  // The router may still poll one that has been replaced.
   std::map<GroupId, Route*> routes_;
   routing::Router router_;

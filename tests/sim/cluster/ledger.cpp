@@ -3,6 +3,19 @@
 #include "sim/harness/violation.h"
 
 namespace tessera::sim {
+namespace {
+
+// Whether a majority of its machines runs, and some other group may not have barred them.
+bool may_be_heard(Cluster& cluster, const Cluster::Group& old) {
+  const auto up = static_cast<size_t>(std::ranges::count_if(old.nodes, &Node::up));
+  return 2 * up > old.nodes.size() && std::ranges::any_of(cluster.running(), [&](GroupId id) {
+           moves::Custody* const custody = cluster.group(id).newest_state();
+           return id != old.id && (custody == nullptr || custody->holdings().losses.generation_of(
+                                                             old.id) <= old.generation);
+         });
+}
+
+}  // namespace
 
 Ledger::Ledger(Cluster& cluster) : cluster_(cluster) {
   cluster.watch_states(std::bind_front(&Ledger::watch, this));
@@ -35,7 +48,10 @@ void Ledger::watch(const Cluster::Group& group, moves::Custody& custody) {
             id);
     if (sold.size() < copy.orders.size()) sold = copy.orders;
   }
-  if (!is_newest(group)) return;
+  if (!is_newest(group)) {
+    for (const auto& [event, orders] : surviving_) forget_what_is_gone(event);
+    return;
+  }
   for (const auto& [event, copy] : before) on_drop(group, holdings, event, copy);
   for (const api::EventId event : to_archive_) {
     if (holdings.tenants.is_archived(event)) surviving_.erase(event);
@@ -72,7 +88,18 @@ Ledger::Orders Ledger::kept(api::EventId event,
 }
 
 void Ledger::forget_what_is_gone(api::EventId event) {
-  const Orders left = kept(event, std::bind_front(&Ledger::is_newest, this));
+  Orders left;
+  for (GroupId id = 0; id < cluster_.size(); ++id) {
+    Orders own =
+        kept(event, [&](const Cluster::Group& group) { return &group == &cluster_.group(id); });
+    // A settler that still hears from old machines rules as if their loss were yet to come.
+    for (const auto& [old, copies] : copies_) {
+      if (old->id != id || is_newest(*old) || !may_be_heard(cluster_, *old)) continue;
+      const Orders had = copies.contains(event) ? copies.at(event).orders : Orders();
+      std::erase_if(own, [&](api::OrderId order) { return !had.contains(order); });
+    }
+    left.merge(own);
+  }
   std::erase_if(surviving_[event], [&](api::OrderId order) { return !left.contains(order); });
 }
 

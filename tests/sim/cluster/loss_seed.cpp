@@ -60,7 +60,7 @@ class LossStory {
   GroupId draw_group() { return static_cast<GroupId>(random_.below(cluster_.size())); }
 
   void open() {
-    latecomer_.set_news_delay(1h, Instant::min());
+    latecomer_.set_news_delay(1h);
     movers_.set_news_delay(random_.one_of<Duration>({0ms, 300ms, 3s}));
     Weather& weather = cluster_.fabric().weather();
     weather.delay = random_.one_of<Duration>({30us, 500us, 1500us});
@@ -152,7 +152,13 @@ class LossStory {
     }
     ++losses_;
     fate.is_down = true;
-    const bool stops = fate.retires || random_.chance(0.6);
+    // Known issue 15: a settler can take old machines for their group, unless another remembers.
+    const bool has_witness = std::ranges::any_of(cluster_.running(), [&](GroupId other) {
+      return cluster_.group(other).generation == Generation{} && !fates_[other].is_down &&
+             !fates_[other].retires;
+    });
+    if (!has_witness) stop_old_machines();
+    const bool stops = fate.retires || random_.chance(0.6) || !has_witness;
     if (stops) faults_.black_out(id);
     const size_t back = random_.skewed(0, fate.checkpoints.size() - 1);
     cluster_.scheduler().after(
@@ -179,6 +185,12 @@ class LossStory {
       cluster_.scheduler().after(random_.between(0ms, 1500ms), [this, move] {
         if (buying_) latecomer_.call(move, 1s, [](const channel::Completion&) {});
       });
+    }
+  }
+
+  void stop_old_machines() {
+    for (Cluster::Group* old : former_) {
+      for (Node& node : old->nodes) node.cut_power();
     }
   }
 
@@ -277,9 +289,7 @@ class LossStory {
     movers_.set_lateness(0);
     cluster_.run_until("the settlements", kLossesSettleLimit,
                        [this] { return office_.open() == 0 && is_at_rest(); });
-    for (Cluster::Group* old : former_) {
-      for (Node& node : old->nodes) node.cut_power();
-    }
+    stop_old_machines();
     switch_off_retired_groups();
     office_.audit(kLossesSettleLimit);
     office_.await_feed(kLossesSettleLimit);

@@ -17,8 +17,8 @@ class Movers::Host final : private moves::MoverPorts {
         mover_(group, cluster_.random().next() | 1, leads_ ? Role::kLeads : Role::kAssists,
                owner.limits_, *this) {
     if (owner.news_delay_ > 0us)
-      caller_.set_news_delay(cluster_.random().between(0us, owner.news_delay_),
-                             cluster_.group(group).founded);
+      caller_.set_news_delay(cluster_.random().between(0us, owner.news_delay_));
+    caller_.keep_to(cluster_.group(group));
   }
 
   // Returns whether it goes on.

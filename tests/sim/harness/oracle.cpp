@@ -19,8 +19,9 @@ void Oracle::begin_after(const Oracle& earlier, Index last) {
   slots_.insert(earlier.slots_.begin(), earlier.slots_.upper_bound(last));
   slots_[last].state.reset();
   applied_ = last;
-  for (ReplicaId id = 0; id < 2 * quorum_ - 1; ++id)
-    checkpoints_[{id, Incarnation::kFounder}].emplace(last, scheduler_.now());
+  for (size_t id = 0; id < 2 * quorum_ - 1; ++id)
+    checkpoints_[{static_cast<ReplicaId>(id), Incarnation::kFounder}].emplace(last,
+                                                                              scheduler_.now());
 }
 
 Oracle::Receipt Oracle::logged(Life life, RecordKind kind, Index index, ByteView record) {

@@ -259,12 +259,13 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
     const Entry& entry = *known;
     // Where either has no digest, CreateEvent still compares the manifests' own.
     const bool have_digests = entry.digest != Digest{} && command.digest != Digest{};
+    const bool lacks_checksum = format >= api::kSettlementFormat && entry.was_relisted() &&
+                                by_name_.contains(api::unnamed(entry.event));
     const bool is_repeat =
         have_digests && entry.digest != command.digest
             ? api::are_of_one_file({entry.digest, origin_of(entry)},
                                    {command.digest, command.origin})
-            : entry.manifest == command.manifest ||
-                  (have_digests && entry.was_relisted() && format >= api::kSettlementFormat);
+            : entry.manifest == command.manifest || (have_digests && lacks_checksum);
     const bool same_kind =
         api::is_series(entry.event) == command.is_series &&
         (api::is_date(entry.event) ? api::tenant_of(entry.event) : 0) == command.series;
