@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <latch>
+#include <thread>
 
 #include "host/net/in_a_copy.h"
 #include "tessera/base/codec.h"
@@ -154,6 +155,24 @@ TEST_F(SilentGroup, ACallbackThatSubmitsTwoForEachDoesNotHoldUpAClose) {
   client.close();
   EXPECT_GT(ended, 1000);
   EXPECT_LT(ended, kTooMany);
+}
+
+// With many calls open, no submit wakes the client's thread. It must find them by itself, and be
+// woken again after a lull.
+TEST_F(SilentGroup, ABusyClientTakesEveryCallThoughNothingElseIsDue) {
+  Client client(options_);
+  Request patient = hold();
+  patient.timeout = Duration::max();
+  for (int i = 0; i < 100; ++i) client.submit(patient, [](Reply&& /*reply*/) {});
+  const auto call = [&client] {
+    for (int i = 0; i < 50; ++i) {
+      EXPECT_EQ(client.call(hold(api::group_scope(7))).cause, Cause::kRejected);
+    }
+  };
+  for (int round = 0; round < 3; ++round) {
+    const std::jthread other(call);
+    call();
+  }
 }
 
 TEST_F(SilentGroup, NoCallbackRunsOnTheThreadThatDestroysAClient) {
