@@ -130,9 +130,9 @@ void Life::serve(bool may_strand) {
   auto& [data, control, stop, mail] = inputs;
   Instant stop_by = kNever;
   Instant publish_at{};
-  Instant read_by{};
-  for (bool reads_bodies = false;;) {
-    const Instant due = turn(reads_bodies, control.revents != 0, (data.revents & POLLERR) != 0);
+  for (;;) {
+    const Instant due = turn(data.revents != 0 || data.events == 0, control.revents != 0,
+                             (data.revents & POLLERR) != 0);
     const Instant now = net::now();
     if (now >= stop_by || (stop_by != kNever && replica_.drained())) return;
     if (now >= publish_at) {
@@ -151,12 +151,8 @@ void Life::serve(bool may_strand) {
     }
     const bool bodies_wait = link_.has_deep_buffer() && !bodies_left_ && replica_.bodies_can_wait();
     data.events = bodies_wait ? 0 : POLLIN;
-    if (reads_bodies) read_by = now + kLongestBodyWait;
-    const Instant until = std::min({due, bodies_wait ? read_by : kNever, publish_at, stop_by});
-    mailbox_.wait(inputs, until);
-    // The news of a sync or an answer needs no bodies, so it does not wait while they are read.
-    reads_bodies =
-        data.revents != 0 || (bodies_wait && (control.revents != 0 || net::now() >= until));
+    const Instant read_by = bodies_wait ? now + kLongestBodyWait : kNever;
+    mailbox_.wait(inputs, std::min({due, read_by, publish_at, stop_by}));
     if (stop.revents != 0) {
       spdlog::info("told to stop: passing on leadership and reply duty");
       stop.fd = -1;
