@@ -26,7 +26,7 @@ Run in turn with 1,024 connections, at a load of 70 to 79, release 14945a9 gave 
 10 s. Today's build has been run only to 9.4 million keys, at a load of 31 to 51: 49,000 to 102,000 holds/s, a p99 of 22 to 54 ms, and
 1,047 to 1,145 MB a replica at the end.
 
-**The rest of this section is of a build before the present [admission](../docs/protocol.md#admission)**, on all 32 cores.
+**The rest of this section is of a build before the present [admission](../docs/protocol.md#pace)**, on all 32 cores.
 Every answer was a 201. These are some of the 17 periods of one run.
 
 | Keys (million) | Holds/s | p50 (ms) | p99 (ms) | A replica's memory, least and most (MB) | Load |

@@ -34,19 +34,19 @@ class TimedDisks : public Scenario {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, TimedDisks, script_seeds(2));
 
-// It asserts the miss. See journal/bugs/hiccups-pass-for-a-full-disk.md.
-TEST_P(TimedDisks, HiccupsAreExpectedToCutTheWindow) {
+TEST_P(TimedDisks, HiccupsCutNoWindowAndShedNothing) {
   start_with(kLoadBytesPerS * 3 / 2);
   wait(500ms);
   const auto cuts = reached_marks()["window cut"];
-  for (int round = 0; round < 60 && reached_marks()["window cut"] == cuts; ++round) {
+  for (int round = 0; round < 60; ++round) {
     hiccup(world->random().between(40ms, 60ms));
     wait(250ms);
   }
-  EXPECT_GT(reached_marks()["window cut"], cuts);
+  EXPECT_EQ(reached_marks()["window cut"], cuts);
+  EXPECT_EQ(shed(), 0);
 }
 
-// It asserts the miss too. These would end in time without the log's rests, which delay the calls.
+// It asserts the miss. These would end in time without the log's rests, which delay the calls.
 TEST_P(TimedDisks, LongCheckpointsAreExpectedToDelayCalls) {
   start_with(kLoadBytesPerS * 5 / 4);
   for (const ReplicaId id : world->all()) node(id).paces().state = {1700ms, 1700ms};

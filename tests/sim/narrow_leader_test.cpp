@@ -37,7 +37,7 @@ TEST_P(NarrowLeader, HandsOverOnceAndNoMoreIsShed) {
   narrow({a});
   until(
       "a hand-over", [&] { return report(b).term != term; }, 5s);
-  EXPECT_TRUE(reached("leader's link is narrow"));
+  EXPECT_TRUE(reached("leader is crowded"));
   wait(2s);
   const size_t before = shed();
   wait(2s);
@@ -45,23 +45,18 @@ TEST_P(NarrowLeader, HandsOverOnceAndNoMoreIsShed) {
   EXPECT_EQ(report(b).term, next(term));
 }
 
-// It asserts the miss: the leader wants a quorum of fit heirs, which here is both followers. The
-// lead still moves in about one run of three, so the test searches for one in which it stays.
-TEST_P(NarrowLeader, IsExpectedToStayInAGroupOfThreeWithOneSlowDisk) {
+TEST_P(NarrowLeader, HandsOverInAGroupOfThreeWithOneSlowDisk) {
   setup.replicas = 3;
-  bool stayed = false;
-  for (int tried = 0; tried < 24 && !stayed; ++tried, ++setup.seed) {
-    world.reset();
-    start_under_load();
-    node(c).paces().least_sync = node(c).paces().most_sync = 150ms;
-    wait(1s);
-    narrow({a});
-    wait(6s);
-    const size_t before = shed();
-    wait(2s);
-    stayed = report(b).term == term && shed() > before + 1000;
-  }
-  EXPECT_TRUE(stayed);
+  start_under_load();
+  node(c).paces().least_sync = node(c).paces().most_sync = 150ms;
+  wait(1s);
+  narrow({a});
+  wait(6s);
+  const size_t before = shed();
+  wait(2s);
+  EXPECT_EQ(world->leader(), b);
+  EXPECT_EQ(report(b).term, next(term));
+  EXPECT_EQ(shed(), before);
 }
 
 TEST_P(NarrowLeader, StaysIfEveryQuorumHasSuchALink) {
@@ -69,7 +64,7 @@ TEST_P(NarrowLeader, StaysIfEveryQuorumHasSuchALink) {
   narrow({a, b, c});
   wait(8s);
   ASSERT_GT(shed(), 0);
-  EXPECT_FALSE(reached("leader's link is narrow"));
+  EXPECT_FALSE(reached("leader is crowded"));
 }
 
 TEST_P(NarrowLeader, StaysIfAllLinksAreAsNarrow) {
@@ -77,7 +72,7 @@ TEST_P(NarrowLeader, StaysIfAllLinksAreAsNarrow) {
   narrow(world->all());
   wait(8s);
   ASSERT_GT(shed(), 0);
-  EXPECT_FALSE(reached("leader's link is narrow"));
+  EXPECT_FALSE(reached("leader is crowded"));
 }
 
 }  // namespace

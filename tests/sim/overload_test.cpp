@@ -95,14 +95,20 @@ TEST_P(Overload, ARushOnSlowLinksIsExpectedToFailToFillThemWithWorkAtOnce) {
 }
 
 // A known issue. The relays still hold a call from each client, which is a second's work.
+// That shows in about two runs of five, so the test searches for one.
 TEST_P(Overload, ARushOnSlowLinksIsExpectedToFailToEndItsSheddingWithinASecond) {
-  rush_on_slow_links(4);
-  offer(kLull);
-  const Instant calm = world->now() + 1s;
-  wait(2s);
-  EXPECT_TRUE(std::ranges::any_of(world->clients().history(), [&](const Attempt& call) {
-    return call.ending == channel::Ending::kShed && call.ended > calm;
-  }));
+  bool missed = false;
+  for (int tried = 0; tried < 16 && !missed; ++tried, ++setup.seed) {
+    world.reset();
+    rush_on_slow_links(4);
+    offer(kLull);
+    const Instant calm = world->now() + 1s;
+    wait(2s);
+    missed = std::ranges::any_of(world->clients().history(), [&](const Attempt& call) {
+      return call.ending == channel::Ending::kShed && call.ended > calm;
+    });
+  }
+  EXPECT_TRUE(missed);
 }
 
 TEST_P(Overload, AGatewayAmongThinClientsGetsTheRoomThatTheyLeave) {

@@ -10,6 +10,9 @@
 
 namespace tessera::sim {
 
+// Scenario lengthens the paths after the start, and for this long that passes for a queue.
+constexpr Duration kPathsAreLearned = 10s;
+
 // Five replicas with a 3 ms round trip and a 1,500-byte MTU, selling one event.
 class Scenario : public testing::TestWithParam<uint64_t> {
  protected:

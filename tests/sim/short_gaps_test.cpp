@@ -4,9 +4,6 @@
 namespace tessera::sim {
 namespace {
 
-// The fixture lengthens the paths after the start, and for this long that passes for a queue.
-constexpr Duration kPathsAreLearned = 10s;
-
 class ShortGaps : public Scenario {
  protected:
   // So many that every client has a call waiting when its gap ends.

@@ -14,6 +14,18 @@ class BacklogTest : public testing::Test {
     backlog.push({{.scope = scope, .urgent = urgent, .deadline = deadline, .done = done}}, now);
   }
 
+  void push(uint64_t scope, Rank rank, int count = 1) {
+    const auto done = [this, scope](const Completion& end) {
+      ended.emplace_back(scope, end.ending);
+    };
+    while (count-- > 0) backlog.push({{.scope = scope, .rank = rank, .done = done}}, now);
+  }
+  std::vector<uint64_t> pop(int count) {
+    std::vector<uint64_t> scopes;
+    while (count-- > 0) scopes.push_back(backlog.pop(now).scope);
+    return scopes;
+  }
+
   Backlog backlog;
   Instant now{1s};
   std::vector<std::pair<uint64_t, Ending>> ended;
@@ -28,6 +40,42 @@ TEST_F(BacklogTest, ShedsHoldsButNotPurchasesPastCapacity) {
   EXPECT_EQ(ended, (decltype(ended){{1, Ending::kShed}}));
   EXPECT_EQ(backlog.pop(now).scope, 2);
   EXPECT_EQ(backlog.pop(now).scope, 3);
+}
+
+TEST_F(BacklogTest, CallsLeaveInTheirOrderWhileTheGroupHasRoom) {
+  push(3, Rank::kLow, 2);
+  push(2, Rank::kUsual);
+  push(1, Rank::kHigh);
+  backlog.shed(std::nullopt, now);
+  EXPECT_EQ(pop(4), (std::vector<uint64_t>{3, 3, 2, 1}));
+}
+
+TEST_F(BacklogTest, PastCapacityRanksGoInTurnAndSoDoTheScopesOfOne) {
+  push(1, Rank::kLow);
+  push(2, Rank::kUsual, 3);
+  push(3, Rank::kUsual, 2);
+  backlog.shed(50ms, now);
+  push(4, Rank::kUsual);
+  push(5, Rank::kHigh);
+  push(6, true);
+  EXPECT_EQ(pop(9), (std::vector<uint64_t>{6, 5, 2, 3, 4, 2, 3, 2, 1}));
+  EXPECT_EQ(backlog.bytes(), 0);
+}
+
+TEST_F(BacklogTest, ShedsOnlyTheLongLanesOfTheLowestRank) {
+  push(1, Rank::kUsual, 10);
+  push(2, Rank::kLow, 20);
+  push(3, Rank::kLow);
+  backlog.shed(50ms, now += 50ms);
+  EXPECT_EQ(ended, decltype(ended)(20, {2, Ending::kShed}));
+  EXPECT_GT(backlog.next_shed(50ms, now), now);
+}
+
+TEST_F(BacklogTest, SparesNoLaneIfTheShortOnesHoldMostOfTheCalls) {
+  push(1, Rank::kLow, 10);
+  for (uint64_t scope = 2; scope < 22; ++scope) push(scope, Rank::kUsual);
+  backlog.shed(50ms, now += 50ms);
+  EXPECT_EQ(ended.size(), 30);
 }
 
 TEST_F(BacklogTest, KeepsTheQueueShortUntilAnOverloadHasPassed) {

@@ -1,8 +1,7 @@
-#include "tessera/replication/replica/disk_pace.h"
-
 #include "replication/protocol/bench_top.h"
+#include "tessera/replication/pace/disk.h"
 
-namespace tessera::replica {
+namespace tessera::pace {
 namespace {
 
 class DiskPaces : public BenchTop {
@@ -21,7 +20,7 @@ class DiskPaces : public BenchTop {
 
   LogUsage disk;
   wire::Status followers;
-  DiskPace pace{context, roster};
+  Disk pace{context, roster};
 };
 
 TEST_F(DiskPaces, TheLogTakesWhatItsDiskWritesInATenthOfASecond) {
@@ -61,7 +60,7 @@ TEST_F(DiskPaces, ItsOwnCheckpointMakesNoDiskPassForALateOne) {
   write(kMiB, 100ms);
   disk.write_latency = 250ms;
   write(kMiB, 400ms, 500ms);
-  EXPECT_EQ(room(), DiskPace::kLeastBacklogBytes);
+  EXPECT_EQ(room(), Disk::kLeastBacklogBytes);
   write(kMiB, 250ms);
   write(kMiB, 250ms, 300ms);
   EXPECT_EQ(room(), 4 * kMiB);
@@ -94,7 +93,7 @@ TEST_F(DiskPaces, WritesThatAreLateAtRandomAreExpectedToPassForAFullDisk) {
 
 TEST_F(DiskPaces, AHiccupIsForgottenWithTheNextWrite) {
   write(4 * kKiB, 1s);
-  EXPECT_EQ(room(), DiskPace::kLeastBacklogBytes);
+  EXPECT_EQ(room(), Disk::kLeastBacklogBytes);
   write(512 * kKiB, 1ms);
   EXPECT_EQ(room(), 50 * kMiB);
 }
@@ -111,7 +110,7 @@ TEST_F(DiskPaces, ALogThatIsFillingUpRestsOnlyForALongCheckpoint) {
   EXPECT_GT(room(), 0);
   write(kMiB, 100ms, 2s);
   EXPECT_EQ(room(), 0);
-  pass(DiskPace::kLongestRest, 2s);
+  pass(Disk::kLongestRest, 2s);
   EXPECT_GT(room(), 0);
 }
 
@@ -187,4 +186,4 @@ TEST_F(DiskPaces, FollowersHiccupsDoNotAddUpToASlowDisk) {
 }
 
 }  // namespace
-}  // namespace tessera::replica
+}  // namespace tessera::pace

@@ -69,6 +69,7 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.state.emplace();
   status.reckoned = number(kFar);
   status.strain_us = UINT32_MAX;
+  status.delay_us = UINT16_MAX;
   status.dispute.own = {kFar};
   status.intake_wait_us = status.work_wait_us = status.relayed_clients = UINT32_MAX;
   status.grant = {kLate, number(kFar), true, true, kLargestGrant};

@@ -38,6 +38,7 @@ class Clients::Client final : private Network {
                        operation.command,
                        operation.payload,
                        operation.kind == RequestKind::kKeptPayload,
+                       channel::Rank::kUsual,
                        scheduler_.now() + owner_.shape_.patience,
                        [this, number](const auto& completion) { complete(number, completion); }};
     // These draws make no sequence number leap, so that the copy's numbers do collide.

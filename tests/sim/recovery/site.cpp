@@ -48,8 +48,8 @@ class Site::Buyer {
   void buy() {
     const Instant now = site_.scheduler.now();
     channel_.submit({RequestKind::kWrite, 1, RequestId{identity_.client, ++calls_},
-                     site_.scheduler.random().bytes(200), Bytes(), false, now + 500ms,
-                     [this](const channel::Completion& done) { complete(done); }},
+                     site_.scheduler.random().bytes(200), Bytes(), false, channel::Rank::kUsual,
+                     now + 500ms, [this](const channel::Completion& done) { complete(done); }},
                     now);
   }
 

@@ -10,6 +10,7 @@
 #include "tessera/host/client/ids.h"
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/client/pacing.h"
+#include "tessera/host/client/ranks.h"
 #include "tessera/host/client/routes.h"
 #include "tessera/host/client/steps.h"
 #include "tessera/host/client/survey.h"
@@ -85,6 +86,7 @@ struct EmbeddedClient::Parts {
     bool fresh = false;
     bool harmless = false;
     uint8_t first_format = 0;  // As api::previous::first_format_with.
+    bool is_hold = false;
   };
 
   Parts(Options options, EmbeddedClient& owner)
@@ -126,6 +128,8 @@ struct EmbeddedClient::Parts {
     if (!knows_strands && !reply.is(api::Status::kUnknownEvent) &&
         ids.on_answer(call.event, completion.format))
       shared_ids.on_answer(call.event, completion.format);
+    if (call.is_hold && reply.result)
+      ranks.on_hold_answered(call.event, api::status_of(*reply.result));
     reply.group = group;
     if (reply.cause == Cause::kTimedOut) reply.detail = routes.explain_silence(group);
     // A retry's answer may have been stored in any earlier format.
@@ -169,6 +173,7 @@ struct EmbeddedClient::Parts {
   CommandBuffers commands;
   Ids ids;
   SharedIds shared_ids;
+  Ranks ranks;
   Routes routes;
   Pacing pacing;
   Submitter submitter;  // For the operations of several calls.
@@ -224,14 +229,16 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
     harmless = parts.archived.contains(request.event);
   }
 
-  const uint32_t slot = parts.remember({std::move(done), id, request.event, fresh, harmless,
-                                        api::previous::first_format_with(command)});
+  const uint32_t slot =
+      parts.remember({std::move(done), id, request.event, fresh, harmless,
+                      api::previous::first_format_with(command), Ranks::is_hold(request.command)});
   channel::Call call{.kind = kind,
                      .scope = request.event,
                      .id = id,
                      .command = std::move(command),
                      .payload = std::move(request.payload),
                      .urgent = request.urgent || goes_first(request.command, parts.role),
+                     .rank = parts.ranks.rank(request.event, request.command, now),
                      .deadline = now + std::clamp(request.timeout, Duration::zero(), kNever - now),
                      .new_id = fresh,
                      .abandoned = std::move(request.abandoned),

@@ -23,7 +23,7 @@ void Backlog::push(OpenCall&& call, Instant now) {
   call.queued = now;
   if (bytes_ > (call.urgent ? 2 : 1) * kMaxBytes) return shed_.push_back(std::move(call));
   bytes_ += call.bytes();
-  (call.urgent ? urgent_ : ordinary_).push_back(std::move(call));
+  call.urgent ? urgent_.push_back(std::move(call)) : ordinary_.push(std::move(call));
 }
 
 void Backlog::put_back(OpenCall call) {
@@ -34,28 +34,30 @@ void Backlog::put_back(OpenCall call) {
 void Backlog::put_off(std::vector<OpenCall> reads) {
   if (reads.empty()) return;
   for (const OpenCall& read : reads) bytes_ += read.bytes();
-  const auto rank = [](const OpenCall& call) { return std::pair(call.queued, call.tries == 0); };
-  std::ranges::stable_sort(reads, {}, rank);
-  const auto place = std::ranges::upper_bound(ordinary_, rank(reads.back()), {}, rank);
-  const auto first =
-      ordinary_.insert(place, std::move_iterator(reads.begin()), std::move_iterator(reads.end()));
-  std::ranges::inplace_merge(ordinary_.begin(), first, first + std::ssize(reads), {}, rank);
+  ordinary_.merge(std::move(reads));
+}
+
+bool Backlog::doomed(const OpenCall& oldest, Instant now) const {
+  return timed_out_ > now - 10 * kTroubleLasts && oldest.deadline - now < now - oldest.queued;
 }
 
 const OpenCall* Backlog::next(Instant now) const {
-  const auto& queue = first_queue(*this);
-  if (queue.empty()) return nullptr;
-  const OpenCall& oldest = queue.front();
-  const bool doomed =
-      timed_out_ > now - 10 * kTroubleLasts && oldest.deadline - now < now - oldest.queued;
-  return doomed ? &queue.back() : &oldest;
+  const Lane* lane = !returned_.empty() ? &returned_
+                     : !urgent_.empty() ? &urgent_
+                                        : ordinary_.next();
+  if (lane == nullptr) return nullptr;
+  return doomed(lane->front(), now) ? &lane->back() : &lane->front();
 }
 
 OpenCall Backlog::pop(Instant now) {
-  auto& queue = first_queue(*this);
-  const bool oldest = next(now) == &queue.front();
-  OpenCall call = std::move(oldest ? queue.front() : queue.back());
-  oldest ? queue.pop_front() : queue.pop_back();
+  Lane& first = returned_.empty() ? urgent_ : returned_;
+  const auto take = [&] {
+    const bool oldest = !doomed(first.front(), now);
+    OpenCall taken = std::move(oldest ? first.front() : first.back());
+    oldest ? first.pop_front() : first.pop_back();
+    return taken;
+  };
+  OpenCall call = first.empty() ? ordinary_.pop(!doomed(ordinary_.next()->front(), now)) : take();
   bytes_ -= call.bytes();
   return call;
 }
@@ -68,7 +70,7 @@ Duration Backlog::longest_wait(Duration limit, Instant now) const {
 }
 
 void Backlog::excuse(Instant outage_began, Instant now) {
-  const Instant oldest = ordinary_.empty() ? now : ordinary_.front().queued;
+  const Instant oldest = std::min(ordinary_.oldest(), now);
   const Instant before = std::exchange(excused_, now);
   const Duration draining = now - std::max(before, oldest);
   excuse_ = std::max(excuse_ - (now - before - draining) - draining / wire::kExcuseFadesOver, 0us);
@@ -80,44 +82,50 @@ void Backlog::excuse(Instant outage_began, Instant now) {
 
 // Other clients' backlogs take a moment to show as a queue.
 void Backlog::on_room(Instant heard) {
-  if (ordinary_.empty() && heard > outage_ended_ + kOutage) excuse_ = 0us;
+  if (ordinary_.size() == 0 && heard > outage_ended_ + kOutage) excuse_ = 0us;
 }
 
 void Backlog::shed(std::optional<Duration> limit, Instant now) {
-  const Instant too_old = limit ? now - longest_wait(*limit, now) : Instant::min();
-  for (; !ordinary_.empty() && ordinary_.front().queued <= too_old; ordinary_.pop_front()) {
-    bytes_ -= ordinary_.front().bytes();
-    shed_.push_back(std::move(ordinary_.front()));
-    last_shed_ = now;
-    ++shed_count_;
+  if (limit) ordinary_.divide();
+  // Going through all lanes takes too long for each poll.
+  if (ordinary_.in_one_lane() ? limit.has_value() : now >= looked_ + 1ms) {
+    looked_ = now;
+    const size_t before = shed_.size();
+    ordinary_.shed(limit ? now - longest_wait(*limit, now) : Instant::min(), shed_);
+    for (const OpenCall& call : std::span(shed_).subspan(before)) {
+      bytes_ -= call.bytes();
+      last_shed_ = now;
+      ++shed_count_;
+    }
   }
   for (OpenCall& call : std::exchange(shed_, {})) call.end(Ending::kShed);
 }
 
 Instant Backlog::next_shed(std::optional<Duration> limit, Instant now) const {
   if (!shed_.empty()) return now + 1ms;  // A callback's own call was shed in turn.
-  if (!limit || ordinary_.empty()) return kNever;
+  if (!limit || ordinary_.size() == 0) return kNever;
+  const Instant due = ordinary_.oldest() + longest_wait(*limit, now);
   // A few at a time, to wake less often.
-  return ordinary_.front().queued + longest_wait(*limit, now) + 4ms;
+  return (ordinary_.in_one_lane() ? due : std::max(due, now)) + 4ms;
 }
 
 Instant Backlog::end_due(Instant now, Ending ending) {
   for (OpenCall& call : std::exchange(shed_, {})) call.end(Ending::kShed);
   std::vector<OpenCall> due;
   Instant earliest = kNever;
-  for (auto* queue : {&returned_, &urgent_, &ordinary_}) {
-    const auto kept = std::remove_if(queue->begin(), queue->end(), [&](OpenCall& call) {
-      if (call.deadline > now) {
-        earliest = std::min(earliest, call.deadline);
-        return false;
-      }
-      bytes_ -= call.bytes();
-      if (call.tries == 0 && call.deadline > call.queued) ++shed_count_;
-      due.push_back(std::move(call));
-      return true;
-    });
-    queue->erase(kept, queue->end());
-  }
+  const auto take = [&](OpenCall& call) {
+    if (call.deadline > now) {
+      earliest = std::min(earliest, call.deadline);
+      return false;
+    }
+    bytes_ -= call.bytes();
+    if (call.tries == 0 && call.deadline > call.queued) ++shed_count_;
+    due.push_back(std::move(call));
+    return true;
+  };
+  take_from(returned_, take);
+  take_from(urgent_, take);
+  ordinary_.erase_if(take);
   if (!due.empty()) on_timeout(now);
   for (OpenCall& call : due) call.end(ending);
   return earliest;

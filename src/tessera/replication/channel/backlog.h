@@ -1,29 +1,11 @@
 #pragma once
 
-#include <boost/container/deque.hpp>
 #include <optional>
 #include <utility>
 
-#include "tessera/replication/channel/call.h"
+#include "tessera/replication/channel/lanes.h"
 
 namespace tessera::channel {
-
-struct OpenCall : Call {
-  Instant queued;
-  uint8_t tries = 0;     // How many bodies it has been packed in.
-  uint8_t refusals = 0;  // How often a replica had no time to read its answer from the disk.
-
-  [[nodiscard]] bool open() const { return static_cast<bool>(done); }
-  [[nodiscard]] bool is_plain_read() const { return kind == RequestKind::kRead && !urgent; }
-  [[nodiscard]] size_t bytes() const { return command.size() + payload.size() + kOverheadBytes; }
-  void end(Ending ending, Stamp stamp = {}, ByteView result = {}, const Stages& stages = {},
-           uint8_t format = 0) {
-    std::exchange(done, nullptr)({ending, tries > 0, stamp, result, stages, this, format});
-  }
-
-  // The most that a request takes in a core, beside its command and its payload.
-  static constexpr size_t kOverheadBytes = 80;
-};
 
 // The calls that wait for credit, urgent ones first.
 class Backlog {
@@ -52,7 +34,7 @@ class Backlog {
   // The group had room when it was `heard`. If all have caught up by then, the excuse is over.
   void on_room(Instant heard);
   // Sheds the calls that have waited longer than `limit`, but no urgent one, and those for which
-  // there was no memory.
+  // there was no memory. With a limit, scopes take turns from then on.
   void shed(std::optional<Duration> limit, Instant now);
   // How many have been shed, or have run out of time unsent, since the last call.
   uint64_t take_shed_count() { return std::exchange(shed_count_, 0); }
@@ -61,31 +43,23 @@ class Backlog {
   void for_each(Visit visit) {
     for (OpenCall& call : returned_) visit(call);
     for (OpenCall& call : urgent_) visit(call);
-    for (OpenCall& call : ordinary_) visit(call);
+    ordinary_.for_each(visit);
   }
   // Ends the calls that are due by `now` with `ending`, and returns the earliest deadline left.
   Instant end_due(Instant now, Ending ending);
 
  private:
-  // A std::deque would allocate for every second call.
-  using Queue =
-      boost::container::deque<OpenCall, void,
-                              boost::container::deque_options_t<boost::container::block_size<16>>>;
-
-  static auto& first_queue(auto& self) {
-    return !self.returned_.empty() ? self.returned_
-           : !self.urgent_.empty() ? self.urgent_
-                                   : self.ordinary_;
-  }
+  [[nodiscard]] bool doomed(const OpenCall& oldest, Instant now) const;
   [[nodiscard]] Duration longest_wait(Duration limit, Instant now) const;
 
-  Queue returned_;
-  Queue urgent_;
-  Queue ordinary_;
+  Lane returned_;
+  Lane urgent_;
+  Lanes ordinary_;
   std::vector<OpenCall> shed_;
   size_t bytes_ = 0;
   uint64_t shed_count_ = 0;
   Duration excuse_{};
+  Instant looked_;  // When it last went through the lanes.
   Instant excused_;
   Instant outage_ended_;
   Instant timed_out_ = Instant::min();

@@ -15,6 +15,9 @@ enum class Ending : uint8_t {
   kClosed,    // The channel closed first.
 };
 
+// Among the calls that may be shed, a higher one goes first while the group is past its capacity.
+enum class Rank : uint8_t { kHigh, kUsual, kLow };
+
 struct Call;
 
 struct Completion {
@@ -35,6 +38,7 @@ struct Call {
   Bytes command;
   Bytes payload;
   bool urgent = false;  // Goes ahead of the others, and is shed last.
+  Rank rank = Rank::kUsual;
   Instant deadline = kNever;
   std::function<void(const Completion&)> done;  // Called exactly once. It may submit.
   bool new_id = false;                          // The client expects the ID to be new to the group.

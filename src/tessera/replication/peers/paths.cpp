@@ -24,9 +24,6 @@ void Paths::hear(ReplicaId from, bool new_run, const wire::Status& status,
                  std::optional<Duration> round_trip) {
   const Instant now = context_.now;
   Path& path = paths_[from];
-  if (path.heard < now - context_.settings.election_timeout) {
-    silence_forgotten_ = now + recent_silence();
-  }
   if (new_run) path.least_delay = {};
   const Duration delay = now.time_since_epoch() - Duration(status.sent_us % (uint64_t{1} << 60));
   // A queue that takes long to drain must not become the empty path's delay.
@@ -42,8 +39,16 @@ void Paths::hear(ReplicaId from, bool new_run, const wire::Status& status,
     path.distance.add(std::max(*round_trip - path.queue - path.its_queue, 1us));
   }
   drained_ = std::max(drained_, path.drained());
+  average_delay();
   // A quiet period may hold only the status of a peer whose own link is slow.
   if (link_wait_.add(now - drained_, now)) end_period(link_wait_.last(now));
+}
+
+// Each status stands for the time since the last. One long pause counts as a short one does.
+void Paths::average_delay() {
+  const Duration since = context_.now - std::exchange(last_heard_, context_.now);
+  const double weight = 0.1 * std::min(since, kPeriod) / kPeriod;
+  mean_delay_ += (std::min(link_queue(), 2 * kPeriod) - mean_delay_) * weight;
 }
 
 void Paths::end_period(Duration queue) {
@@ -53,11 +58,6 @@ void Paths::end_period(Duration queue) {
                         context_.now > flood_.fell + kReaction;
   if (outlasts) {
     TESSERA_MARK("delay is no queue");
-    // One that has built up may still be a rush's, which would then be told late.
-    if (flood_.longest < flood_.first + kShortQueue) {
-      const Duration stall = kStallPerStep * std::min(queue, 2 * kLongQueue);
-      silence_forgotten_ = std::max(silence_forgotten_, context_.now + stall);
-    }
     for (Path& path : paths_) path.least_delay = {};
     link_wait_ = {};
     backed_up_ = {};
@@ -85,10 +85,7 @@ void Paths::measure_flood(Duration queue) {
   } else if (flooded() || std::min(before, queue) > kLongQueue ||
              (grows_fast && before > kShortQueue / 2)) {
     TESSERA_MARK("replica is flooded");
-    if (!flooded()) {
-      flood_.began = now;
-      flood_.first = queue;
-    }
+    if (!flooded()) flood_.began = now;
     flood_.until = now + 1s;  // If no status follows.
   }
 }
@@ -104,18 +101,6 @@ Duration Paths::mean_queue_from(ReplicaSet replicas) const {
 
 Duration Paths::own_queue() const {
   return std::max<Duration>(context_.now - drained_ - context_.settings.heartbeat, 0us);
-}
-
-Duration Paths::recent_silence() const {
-  const Instant now = context_.now;
-  std::array<Instant, kMaxReplicas> heard{};
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
-    heard[id] = id == context_.id ? now : paths_[id].heard;
-  }
-  std::ranges::sort(heard, std::greater());
-  const Instant quorums = heard[context_.membership.quorum() - 1];
-  const bool silent = quorums != Instant{} && quorums < now - context_.settings.election_timeout;
-  return std::max({silent ? now - quorums : 0us, silence_forgotten_ - now, 0us});
 }
 
 bool Paths::may_queue(ReplicaId from, Instant due) const {

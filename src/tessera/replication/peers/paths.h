@@ -19,10 +19,6 @@ class Paths {
   // Clients have stopped by then. A delay that then stays this long without falling is no queue.
   static constexpr Duration kReaction = 150ms;
 
-  // When a path gets longer, a group stalls for about this many times the step: the windows are cut
-  // and grow back, and replicas fetch what clients kept from them meanwhile.
-  static constexpr int kStallPerStep = 12;
-
   explicit Paths(Context& context) : context_(context) {}
 
   // `round_trip` is empty if the status echoes nothing of this run.
@@ -58,10 +54,9 @@ class Paths {
   [[nodiscard]] Duration intake_wait() const {
     return link_wait_.last(context_.now) + socket_wait_.last(context_.now);
   }
-
-  // For how long no quorum was last heard, less the time since. A pause of this process counts,
-  // and so does the stall from a flood that proved to be a longer path.
-  [[nodiscard]] Duration recent_silence() const;
+  // How long datagrams have waited there on average, in the last tenth of a second. Unlike the
+  // above it shows a process that keeps stopping.
+  [[nodiscard]] Duration mean_delay() const { return std::chrono::round<Duration>(mean_delay_); }
 
   [[nodiscard]] bool queued_lately() const { return backed_up_ > 0us; }
   // For longer than a pause or a restart leaves a queue.
@@ -113,12 +108,12 @@ class Paths {
   struct Flood {
     Instant until = Instant::min();
     Instant began;
-    Duration first{};
     Duration longest{};
     Duration least{};  // Since the longest.
     Instant fell;
   };
 
+  void average_delay();
   void end_period(Duration queue);
   void measure_flood(Duration queue);
 
@@ -128,10 +123,11 @@ class Paths {
   PeriodLeast socket_wait_;
   Instant socket_read_by_;
   Instant drained_;  // The latest of any path.
+  Instant last_heard_;
+  std::chrono::duration<double, std::micro> mean_delay_{};
   Duration backed_up_{};
   Duration last_queue_{};
   Instant measured_;
-  Instant silence_forgotten_;
   Flood flood_;
 };
 

@@ -1,1 +1,1 @@
-tessera_module(replica USES replies transfers)
+tessera_module(replica USES pace replies transfers)

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "tessera/replication/pace/disk.h"
 #include "tessera/replication/replica/agreement.h"
-#include "tessera/replication/replica/disk_pace.h"
 #include "tessera/replication/replica/eraser.h"
 #include "tessera/replication/replica/hollow_budget.h"
 #include "tessera/replication/replies/duty.h"
@@ -83,7 +83,7 @@ class Applier {
   uint64_t used_after_trim_ = 0;
   bool checkpointing_ = false;
   bool installing_ = false;
-  DiskPace disk_pace_{context_, roster_};
+  pace::Disk disk_pace_{context_, roster_};
   Eraser eraser_{context_, log_, disk_, machine_};
   std::optional<HollowBudget> hollow_budget_;  // While the log starts past the state.
   std::vector<std::pair<Index, std::function<void()>>> waiting_for_checkpoint_;

@@ -27,43 +27,31 @@ Sequencer::Sequencer(peers::Context& context, peers::Roster& roster, peers::Post
       post_(post),
       pool_(pool),
       repliers_(context, roster),
-      admission_(context, roster),
-      sharing_(context, roster),
-      fitness_(context, roster, pool, sharing_, heir),
+      window_(context, roster),
+      lags_(context, roster),
+      lead_(context, roster, pool, lags_, heir),
       issued_{.term = context.term, .grant = roster.grant().grant} {}
 
 void Sequencer::issue_grant(const consensus::Leader& leader, size_t clients) {
-  sharing_.watch();
+  lags_.watch();
   const ReplicaSet open = roster_.open() | only(context_.id);
   const bool news = open != issued_.grant.open || leader.under_way() != issued_.under_way;
   if ((context_.now < next_grant_ && !news) || !roster_.quorum_alive()) return;
   if (context_.now >= next_grant_) {
-    next_grant_ = context_.now + Admission::kPeriod;
+    next_grant_ = context_.now + pace::kPeriod;
     const Duration oldest = context_.now - std::min(pool_.oldest_unordered(), context_.now);
     // The pause of a hand-over is no overload.
     if (leader.takes_entries()) {
-      admission_.review(oldest, leader.commit_time(), clients, issued_.grant);
+      window_.review(oldest, leader.commit_time(), clients, issued_.grant);
     }
   }
   ++issued_.serial;
   issued_.under_way = leader.under_way();
-  issued_.busy = admission_.sends_per_s() > context_.settings.bodies_per_s / 3.0;
+  issued_.busy = window_.rate().sends_per_s > context_.settings.bodies_per_s / 3.0;
   issued_.grant.open = open;
   issued_.grant.failing = roster_.failing();
-  issued_.grant.shares = sharing_.review(open, admission_.bytes_per_s());
+  lags_.review(window_.rate().bytes_per_s, window_.room(), issued_.grant);
   roster_.take(issued_);
-}
-
-Duration Sequencer::entry_gap(const consensus::Leader& leader) const {
-  const Settings& settings = context_.settings;
-  // Under load, fewer entries mean fewer syncs and statuses, and a parity that is worth its bytes.
-  const double load =
-      admission_.bytes_per_s() / std::max<size_t>(settings.thin_above_bytes_per_s, 1);
-  const double most = 12 * admission_.gap_part();
-  const auto gap =
-      std::chrono::duration_cast<Duration>(settings.entry_gap * std::clamp(2 * load, 1.0, most));
-  // Slow commits must not fill the repliers' queues with small entries.
-  return std::max(gap, std::min(leader.commit_time() / 32, settings.heartbeat));
 }
 
 void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier, uint64_t& room) {
@@ -81,14 +69,16 @@ void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier, uint64_t
     keeps_time = keeps_time && has_only_reads(*body);
     bytes += body->ref.shape.size() + sizeof *body;  // Memory can be what the quorum lacks.
     room -= std::min<uint64_t>(room, body->ref.shape.size());
-    admission_.on_ordered(*body);
-    fitness_.on_ordered(*body);
+    window_.on_ordered(*body);
+    lead_.on_ordered(*body);
     if (context_.settings.spread == Spread::kLeader) {
       bodies::forward_body(context_, post_, *body, context_.others());
     }
   }
   const size_t count = entry.bodies.size();
-  repliers_.assign(replier, leader.propose(std::move(entry), keeps_time), count);
+  const Index index = leader.propose(std::move(entry), keeps_time);
+  repliers_.assign(replier, index, count);
+  window_.on_entry(index);
 }
 
 void Sequencer::note_clocks() {
@@ -102,7 +92,7 @@ void Sequencer::note_clocks() {
 void Sequencer::poll(consensus::Leader& leader, size_t clients,
                      const std::function<uint64_t()>& room) {
   issue_grant(leader, clients);
-  fitness_.poll(leader, !pool_.next_to_order() || room() > 0);
+  lead_.poll(leader, window_.light(), !pool_.next_to_order() || room() > 0);
   if (issued_.busy && between_entries()) context_.wake_at(next_cut_);
   if (!leader.takes_entries() || (context_.in_doubt && roster_.repliers() == 0)) return;
   if (leader.stalled()) return TESSERA_MARK("ordering waits for a commit");
@@ -119,10 +109,12 @@ void Sequencer::poll(consensus::Leader& leader, size_t clients,
   // Payloads reach the log only later in the turn, so `room` has yet to count them.
   for (uint64_t left = room();
        pool_.next_to_order() && left > 0 && room() > 0 && leader.quorum_room() > 0;) {
-    const ReplicaId replier = repliers_.choose();
+    // Without room the others could not take on the replies of those that stall.
+    ReplicaId replier = repliers_.choose(window_.room() > 0 ? lags_.stalled_lately() : 0);
+    if (replier == kNoReplica) replier = repliers_.choose();
     if (replier == kNoReplica) return TESSERA_MARK("all reply queues full");
     cut_entry(leader, replier, left);
-    next_cut_ = context_.now + entry_gap(leader);
+    next_cut_ = context_.now + window_.entry_gap(leader.commit_time());
     if (issued_.busy) context_.wake_at(next_cut_);
   }
 }

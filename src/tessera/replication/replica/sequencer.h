@@ -1,7 +1,7 @@
 #pragma once
 
-#include "tessera/replication/replica/admission.h"
-#include "tessera/replication/replica/fitness.h"
+#include "tessera/replication/pace/lead.h"
+#include "tessera/replication/pace/window.h"
 #include "tessera/replication/replies/replier_choice.h"
 
 namespace tessera::replica {
@@ -19,7 +19,6 @@ class Sequencer {
 
  private:
   void issue_grant(const consensus::Leader& leader, size_t clients);
-  [[nodiscard]] Duration entry_gap(const consensus::Leader& leader) const;
   void note_clocks();
   // Takes its bytes from `room`.
   void cut_entry(consensus::Leader& leader, ReplicaId replier, uint64_t& room);
@@ -29,9 +28,9 @@ class Sequencer {
   peers::Post& post_;
   bodies::Pool& pool_;
   replies::ReplierChoice repliers_;
-  Admission admission_;
-  Sharing sharing_;
-  Fitness fitness_;
+  pace::Window window_;
+  pace::Lags lags_;
+  pace::Lead lead_;
   wire::IssuedGrant issued_;
   Instant next_grant_;
   Instant next_cut_;

@@ -62,7 +62,10 @@ wire::Status StatusSender::status() const {
           .damaged = context_.damaged,
           .dispute = from_.agreement.dispute(),
           .sale_key = context_.sale_key,
-          .second_sale_key = context_.second_sale_key};
+          .second_sale_key = context_.second_sale_key,
+          .delay_us = context_.format >= wire::kDelayFormat
+                          ? std::optional<uint16_t>(roster_.paths().mean_delay().count())
+                          : std::nullopt};
 }
 
 Duration StatusSender::strain() const {

@@ -217,7 +217,8 @@ void Duty::forget_old() {
 void Duty::poll() {
   // A replier that has applied an entry waits only for copies, as a standby would.
   const Duration margin = full() ? kMaxStandbyDelay : kStandbyMargin;
-  stand_by(seen_applied_, std::min(roster_.round_trip() + margin, kMaxStandbyDelay),
+  const Duration delay = std::min(roster_.round_trip() + margin, kMaxStandbyDelay);
+  stand_by(seen_applied_, roster_.grant().grant.second_replier ? 0us : delay,
            &wire::Status::applied);
   stand_by(seen_replied_, kMaxStandbyDelay, &wire::Status::replied);
   ++polls_;

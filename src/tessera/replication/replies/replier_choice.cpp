@@ -85,9 +85,10 @@ ReplicaSet ReplierChoice::eligible() const {
   return roster_.repliers() | only(context_.id);
 }
 
-ReplicaId ReplierChoice::choose() {
+ReplicaId ReplierChoice::choose(ReplicaSet stalling) {
   review();
-  const ReplicaSet choices = prompt(eligible());
+  const ReplicaSet all = eligible();
+  const ReplicaSet choices = prompt((all & ~stalling) != 0 ? all & ~stalling : all);
   ReplicaId best = kNoReplica;
   size_t shortest = context_.settings.reply_queue_bound;
   if (context_.settings.spread == Spread::kLeader) shortest *= context_.size();

@@ -11,8 +11,8 @@ class ReplierChoice {
  public:
   ReplierChoice(peers::Context& context, const peers::Roster& roster);
 
-  // kNoReplica while every queue is full.
-  ReplicaId choose();
+  // kNoReplica while every queue is full. It passes over `stalling`, unless that leaves nobody.
+  ReplicaId choose(ReplicaSet stalling = 0);
   void assign(ReplicaId replier, Index index, size_t bodies);
 
  private:

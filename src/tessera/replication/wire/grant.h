@@ -28,6 +28,9 @@ constexpr uint8_t kWholeShare = 255;
 // drains. A group with a fifth to spare outruns the fading.
 constexpr int kExcuseFadesOver = 6;
 
+// From this format on, statuses tell their senders' delay, and a grant can ask for two repliers.
+constexpr uint8_t kDelayFormat = 6;
+
 struct Grant {
   using Growable = void;
   static constexpr uint16_t kNoShedding = UINT16_MAX;
@@ -46,8 +49,9 @@ struct Grant {
   // What a relay may have unanswered for each of its clients. It can be far less than one call.
   uint32_t quota_bytes = window_bytes;
   ReplicaSet failing = 0;  // Silent or far behind, and so of no use as a relay.
-  // For the next leader: this much of what looks like a queue has proved to be a longer path.
-  uint8_t longer_path_ms = 0;
+  // For the next leader: this much of what looks like a queue has proved to be none.
+  uint8_t floor_ms = 0;
+  bool second_replier = false;  // A standby answers without waiting for the replier.
 
   [[nodiscard]] bool sheds() const { return shed_after_ms != kNoShedding; }
 };

@@ -177,9 +177,10 @@ struct Status {
   std::optional<Readiness> readiness;
   bool damaged = false;  // It will give up its vote once the group can spare it.
   Dispute dispute;
-  bool borrowed = false;         // Its reckoning is, as peers/clocks.h explains.
-  uint16_t sale_key = 0;         // A tag of it, or 0 if it does not say.
-  uint16_t second_sale_key = 0;  // One that it also accepts during a rotation, or 0.
+  bool borrowed = false;             // Its reckoning is, as peers/clocks.h explains.
+  uint16_t sale_key = 0;             // A tag of it, or 0 if it does not say.
+  uint16_t second_sale_key = 0;      // One that it also accepts during a rotation, or 0.
+  std::optional<uint16_t> delay_us;  // As peers::Paths::mean_delay.
 
   // It can give the entries after this one to a peer that is catching up.
   [[nodiscard]] Index gives_after() const {

@@ -1,6 +1,6 @@
-#include "tessera/replication/replica/disk_pace.h"
+#include "tessera/replication/pace/disk.h"
 
-namespace tessera::replica {
+namespace tessera::pace {
 namespace {
 
 // Where the disk is slow to answer, the backlog may take this many times as long as a small write
@@ -18,13 +18,13 @@ constexpr Duration kHoldLasts = 2s;
 // A follower's disk counts as slow for this many times as long as its log has waited. So an
 // overload is remembered from one checkpoint to the next, and a hiccup is not.
 constexpr int kSlowPerWait = 8;
-constexpr Duration kIdleSync = DiskPace::kBacklog / 8;
+constexpr Duration kIdleSync = Disk::kBacklog / 8;
 
 }  // namespace
 
 // The log and the checkpoint that frees it share the disk. So the log leaves the checkpoint the
 // more of it, the less room it has left. Otherwise it would fill up, and stop until that has ended.
-void DiskPace::rest(Duration wrote_for, uint64_t used_bytes) {
+void Disk::rest(Duration wrote_for, uint64_t used_bytes) {
   const double used = static_cast<double>(used_bytes) / context_.settings.log_bytes;
   if (used <= 0.5) return;
   const double times = (used - 0.5) / std::max(15.0 / 16 - used, 0.01);
@@ -34,7 +34,7 @@ void DiskPace::rest(Duration wrote_for, uint64_t used_bytes) {
 
 // A follower's disk is quick enough if its log takes all that it is sent, however long a sync is.
 // One that is no quicker than the leader's shows that as soon as the leader lets it run ahead.
-bool DiskPace::others_are_quick() {
+bool Disk::others_are_quick() {
   const Instant now = context_.now;
   const Duration passed = now - std::exchange(compared_at_, now);
   ReplicaSet quick = 0;
@@ -51,7 +51,7 @@ bool DiskPace::others_are_quick() {
 
 // A log that is held back passes its entries on in bursts, each of which takes its own disk tens of
 // milliseconds. A disk that syncs every one at once is far quicker, even than twice this one.
-bool DiskPace::others_are_idle() {
+bool Disk::others_are_idle() {
   const Instant now = context_.now;
   ReplicaSet idle = 0;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
@@ -65,7 +65,7 @@ bool DiskPace::others_are_idle() {
   return context_.membership.is_quorum(idle & context_.others());
 }
 
-void DiskPace::poll(const LogUsage& usage, Duration checkpoint_for) {
+void Disk::poll(const LogUsage& usage, Duration checkpoint_for) {
   const LogUsage before = std::exchange(seen_, usage);
   if (checkpoint_for == 0us) latency_alone_ = usage.write_latency;
   // A write that waits behind this replica's own checkpoint shows a disk that is full.
@@ -96,10 +96,10 @@ void DiskPace::poll(const LogUsage& usage, Duration checkpoint_for) {
                            context_.now < wrote_at_ + kLongestWrite;
 }
 
-uint64_t DiskPace::room(const LogUsage& usage) const {
+uint64_t Disk::room(const LogUsage& usage) const {
   if (!in_force_) return UINT64_MAX;
   if (context_.now < rests_until_) return 0;
   return backlog_bytes_ - std::min(backlog_bytes_, usage.unwritten_bytes);
 }
 
-}  // namespace tessera::replica
+}  // namespace tessera::pace

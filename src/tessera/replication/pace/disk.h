@@ -3,12 +3,12 @@
 #include "tessera/replication/peers/roster.h"
 #include "tessera/replication/ports/log.h"
 
-namespace tessera::replica {
+namespace tessera::pace {
 
 // Lets the log take no more than its disk can soon write. The rest waits in the leader's pool or a
-// follower's window, where admission sees it as a queue. See
+// follower's window, where the window sees it as a queue. See
 // journal/bugs/overloaded-disk-falls-silent.md.
-class DiskPace {
+class Disk {
  public:
   // How long the disk may need to write what the log has taken.
   static constexpr Duration kBacklog = 100ms;
@@ -17,8 +17,7 @@ class DiskPace {
   // With the write that follows it, this is the longest gap between two commits.
   static constexpr Duration kLongestRest = 200ms;
 
-  DiskPace(peers::Context& context, const peers::Roster& roster)
-      : context_(context), roster_(roster) {}
+  Disk(peers::Context& context, const peers::Roster& roster) : context_(context), roster_(roster) {}
 
   // `checkpoint_for` is how long the checkpoint under way has taken so far, or zero.
   void poll(const LogUsage& usage, Duration checkpoint_for);
@@ -45,4 +44,4 @@ class DiskPace {
   std::array<Instant, kMaxReplicas> idle_since_{};
 };
 
-}  // namespace tessera::replica
+}  // namespace tessera::pace

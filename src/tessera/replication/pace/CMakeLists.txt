@@ -1,0 +1,1 @@
+tessera_module(pace USES consensus)
