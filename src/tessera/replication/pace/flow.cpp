@@ -38,8 +38,6 @@ void Flow::review(Duration elapsed, bool full, bool at_capacity) {
   bytes_ = sends_ = 0;
 
   const size_t finished = take_finished();
-  finished_ += (finished / seconds - finished_) * weight_of(elapsed, 8 * kPeriod);
-  best_ = std::max(best_ * (1 - weight_of(elapsed, kMemory)), finished_);
   // An overloaded group's rate swings a little, and that must not add up.
   const double worth_s = std::min(finished * 1.2 / std::max(usual_, 1.0), 60.0);
   arrears_ = std::max(arrears_ + elapsed - std::chrono::round<Duration>(worth_s * 1s), 0us);

@@ -42,8 +42,6 @@ class Flow {
 
   // What was ordered in the last few periods.
   [[nodiscard]] const Rate& rate() const { return rate_; }
-  // The best recent rate at which a quorum finished work, over the present one.
-  [[nodiscard]] double best_over_present() const { return best_ / std::max(finished_, 1.0); }
   // How far the group has fallen behind its own usual rate while calls waited. A stall of a second
   // adds a second, and so do two at half of the rate. A rush adds nothing, since it only raises the
   // rate. So this tells the backlog that a fault has left from an overload, whatever the fault.
@@ -74,8 +72,6 @@ class Flow {
   Rate long_rate_;
   bool light_ = !roster_.grant().busy;
   Instant crowded_ = light_ ? Instant::min() : context_.now;  // When it last had many sends.
-  double finished_ = 0;
-  double best_ = 0;
   double usual_ = 0;  // The bytes that a quorum finishes in a second.
   Duration arrears_{};
 };

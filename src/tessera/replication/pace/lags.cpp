@@ -11,6 +11,12 @@ namespace {
 constexpr double kLeastWeight = 0.02;
 // Every request waits for the leader, so it keeps less than an equal follower.
 constexpr double kLeadersPart = 0.8;
+// A weight falls in the first of these times and rises in the second, so that a replica which has
+// had relief does not soon run into its limit again.
+constexpr Duration kFallsIn = 200ms;
+constexpr Duration kRisesIn = 800ms;
+// The part of a call's wait that no choice of keepers changes.
+constexpr Duration kLeastWait = 2ms;
 
 Duration delay_of(const wire::Status& status) {
   return status.delay_us ? Duration(*status.delay_us) : Duration(status.intake_wait_us);
@@ -52,19 +58,29 @@ ReplicaId Lags::soundest(ReplicaSet among) const {
   return best;
 }
 
-// A weight shrinks for as long as its replica is late, and grows back in a second.
+// A weight goes by the inverse square of the wait. Only their ratios count, so replicas that are
+// all slow keep even shares. The mean is geometric, so that one long sync counts for little.
 void Lags::review_weights(ReplicaSet able, bool full) {
   const Duration elapsed =
       std::min(context_.now - std::exchange(reviewed_, context_.now), context_.settings.heartbeat);
+  std::array<Duration, kMaxReplicas> waits{};
+  Duration least = 1h;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    const Duration queue(roster_[id].status.intake_wait_us * (id == context_.id ? 2 : 1));
-    const Duration late = std::exchange(longest_lag_[id], {}) + queue;
-    const Duration excess = std::clamp<Duration>(late - 1500us, 0us, 40ms);
-    double& weight = weights_[id];
-    weight *= std::exp(-(1.0 * excess / 1ms) * (1.0 * elapsed / (full ? 400ms : 800ms)));
-    weight = std::clamp(weight + 1.0 * elapsed / 1s * std::sqrt(weight), kLeastWeight, 1.0);
-    if (!contains(able, id)) weight = kLeastWeight;
+    const wire::Status& status = roster_[id].status;
+    const Duration lag = std::exchange(longest_lag_[id], {});
+    if (lag > kTarget) TESSERA_MARK("keeper is late");
+    // In a full group, queues of up to the target come and go at every replica.
+    waits[id] = kLeastWait + (full ? kTarget : 0us) + lag + strain_of(status) + delay_of(status);
+    if (contains(able, id)) least = std::min(least, waits[id]);
   }
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    double& weight = weights_[id];
+    const double goal = std::pow(1.0 * least / waits[id], 2);
+    weight *= std::pow(goal / weight, weight_of(elapsed, goal < weight ? kFallsIn : kRisesIn));
+    if (!contains(able, id)) weight = 0;
+  }
+  const double most = *std::max_element(weights_.begin(), weights_.begin() + context_.size());
+  for (double& weight : weights_) weight = most > 0 ? std::max(weight / most, kLeastWeight) : 1;
 }
 
 wire::Shares Lags::share_out(ReplicaSet able, double copies, double scale) const {

@@ -79,10 +79,15 @@ void Window::set_window(Duration queue, bool held_back, Duration commit_time, si
   if (queue >= kTarget / 4) stirred_ = context_.now;
   if (queue <= kTarget && !held_back) {
     quota = grown(quota, factor, commit_time, clients);
-  } else if (queue > kTarget && bytes_ > 0) {
-    // The best recent rate, times the time without a queue and the target.
+  } else if (queue <= kTarget || queue < last_queue_ - kPeriod / 2) {
+    // No cut would end a stall, or is needed while what it has left drains.
+  } else if (context_.now - queue - unqueued > cut_ || queue > 2 * queue_at_cut_) {
+    // Only a body that came after the last cut shows its effect, unless it was far too small.
     TESSERA_MARK("window cut");
-    quota = std::min(quota, usual_use_ * std::max(factor * flow_.best_over_present(), 0.25));
+    quota =
+        std::min(quota, 2 * usual_use_) * std::clamp(factor, 0.25, queue_.on_trial() ? 0.5 : 0.9);
+    cut_ = context_.now;
+    queue_at_cut_ = queue;
   }
   last_queue_ = queue;
   const size_t least = std::max<size_t>(least_bytes() / clients, 16);
