@@ -3,6 +3,8 @@
 **The problem.** At 400,000 a second, 0.4.0 had a p50 of 11 ms and a p99 of 33, and its slowest 1% waited 13 to 21 ms in their own client.
 fc98a52f had 7.5 and 14.5, but answered 3 to 8% less past the capacity of unequal machines. Which of its changes did which?
 
+**Since then** [two rules](two-rules-of-pace.md) have replaced these, with the short gaps.
+
 **In short.** The gaps between batches gave the median. The p99 is set by a run's first 60 ms, in which the kernel keeps busy threads on too few cores.
 The lost rate came from its shares, its idea of lateness, and in part the gaps. **No change to the pace was kept,** so the targets of 5.5 and 11 ms are missed: the merged tree has 10 to 11, and 17 to 26 in runs of 5 s.
 

@@ -45,3 +45,5 @@ But an outside tester (a model) showed within half an hour that overloaded disks
 For the same reason the fix for overloaded disks stays too: without it they fall silent for 5 s.
 
 **Tests.** `TimedDisks.HiccupsAreExpectedToCutTheWindow` and `LongCheckpointsAreExpectedToDelayCalls` give the simulated log a rate, and assert the two misses. Under the attempt, their first forms had no cut in ten hiccups, and a p99 of 11 ms.
+
+**Since then.** With [two rules of pace](../two-rules-of-pace.md), a short queue counts only once it has stood for 25 ms, whatever the load. The first test is now `HiccupsCutNoWindowAndShedNothing`. The second miss stays.
