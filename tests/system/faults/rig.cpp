@@ -157,7 +157,11 @@ void Rig::restart(const Replicas& replicas) {
 
 void Rig::await_ready(const Replicas& replicas) {
   for (const ReplicaId id : replicas) {
-    until(fmt::format("replica {} to be ready", id), [&] { return report(id).ready; });
+    until(fmt::format("replica {} to be ready", id), [&] {
+      // One that hears of a recovery is fenced for a moment, and has no status meanwhile.
+      const auto answer = admin->call({0, id}, admin::GetStatus{});
+      return answer.value && answer.value->report.ready;
+    });
   }
 }
 

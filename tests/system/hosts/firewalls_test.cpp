@@ -114,7 +114,10 @@ TEST_F(Firewalls, ACopyThatCannotHearTheGroupGetsNoVote) {
     }
     std::filesystem::remove(
         storage::mark_file(setup.folder / "marks", {cluster->config().id, 0, e}));
-    restart({e});
+    const std::filesystem::path log = cluster->log_file({0, e});
+    const size_t before = config::read_text(log).size();
+    cluster->start({0, e});
+    until("its start", [&] { return mentions(config::read_text(log).substr(before), "serving"); });
     expect_refusal_on_e({"vouch", "-g0", "-r" + std::to_string(e), "--yes"}, "it has no vote");
     expect_refusal_on_e({"recover", "-g0", "--accept-loss"}, "new places answer");
     cluster->stop({0, e});
@@ -133,8 +136,9 @@ TEST_F(Firewalls, RecoverBringsBackAGroupWhoseMarksAreAllLost) {
     const Ran recovered = run_on(machine(e), {"recover", "-g0", "--accept-loss"});
     EXPECT_EQ(recovered.code, 0) << recovered.output;
     await_leader_among({c, d, e});
-    restart({a, b});
   });
+  for (const ReplicaId id : {a, b}) cluster->start({0, id});
+  await_ready(all);
   expect_the_seats_sold();
 }
 

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <boost/json/parse.hpp>
+#include <csignal>
 
 #include "host/server/leased_ports.h"
 #include "system/old_data/sample.h"
@@ -350,6 +351,10 @@ TEST_P(WithoutEndBlock, ALogIsRecoveredWithoutALoss) {
     return ran.code == 0;
   })) << ran.output;
   EXPECT_TRUE(mentions(ran.output, "Nothing was lost")) << ran.output;
+  for (const auto& lender : lenders) {  // Those that were fenced end by themselves.
+    lender->signal(SIGTERM);
+    lender->wait();
+  }
   expect_the_same_answers();
 }
 
