@@ -48,6 +48,8 @@ bool has_all_of(const json::Value& now, const json::Value& then) {
 class OldData : public testing::TestWithParam<const char*> {
  protected:
   void SetUp() override {
+    // A release's tests share its cluster ID, so none may find what another has learned.
+    setenv("XDG_STATE_HOME", (scratch_ / "state").c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
     ASSERT_NO_FATAL_FAILURE(unpack_release(GetParam(), scratch_));
     const std::ifstream file(scratch_ / kRecordFile);
     record_ = value_of(decode<Record>(bytes_of((std::ostringstream() << file.rdbuf()).str())));
