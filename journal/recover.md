@@ -70,7 +70,9 @@ It runs the real `Recoverer`, `Holder`, `HeldDirectory` and replicas. Its books 
 - With two cluster files in use, three ready replicas agreed with the operator, and the command skipped a group that was split over its addresses. Now all ready ones must agree.
 - A machine that was fenced for one generation, and was down while the next was founded, never joined, since it asked only the names that it knew. A holder now also hears who calls it.
 
-None of these lost a sale.
+None of these lost a sale. With all of them mended, 5,600 seeds pass, with 1.8 million sales. The other 14,400 of the intended 20,000 were not run.
+A command is cut short in 1,472 of them, a second operator begins within a recovery in 317, and power fails within a change of files in 246. No seed makes two unrelated generations meet, so only a script covers that.
+In 4 seeds the last recovery asked for `--accept-loss` though no disk was lost or rolled back. Those were not traced.
 
 | Planted bug | Seeds of the first 150 that lost a sale |
 |---|---|
