@@ -45,7 +45,13 @@ Rejected: halting all moves during a settlement. The reading would be a snapshot
   an event that exists nowhere has no epoch to raise. A caller now believes a group that says it has the event, if it asked after its last news.
 - **Series outrun the clock.** Each takes 1.024 s of serial numbers, so two losses of group 0 within seconds can give one ID twice. The seeds now wait for the clock, and known issue 76 says so.
 
-RESULTS
+In their final form 800 seeds were run, and all pass. That is far short of the 20,000 that were wanted: each takes about 0.6 s. The forms before it ran about 7,000 more, most of them the same numbers, and found the faults above and the limits below.
+The seeds notice a missing leap in about one of two, missing rulings within the first few, and a missing bar in about one of twelve. The last took an operator who gives the old machines orders: before that, a hundred seeds missed it.
+
+## Cost
+
+With 100,000 events in one group and no move, a settlement takes 22 steps and 0.85 s of processor time, for both groups and the settler together, in a build with `-O1`. That includes the leap of every event.
+If group 0 has lost all 100,000 listings, it takes 216 steps and 0.66 s.
 
 ## Still open
 
