@@ -94,29 +94,6 @@ class KnownIssues : public Failover {
     wait(4s);
   }
 
-  struct Outcome {
-    Duration silence;
-    bool new_term;
-  };
-
-  // A new group sells for 8 s, at a rate that fills a log in 2 s.
-  Outcome sell_with_checkpoints_of(Duration length) {
-    world.reset();
-    setup.clients = 4;
-    setup.settings = {.copies = Copies::kAll, .log_bytes = 16 * kMiB};
-    start();
-    for (const ReplicaId id : world->all()) node(id).paces().state = {length, length};
-    const Instant began = world->now();
-    const Term term = report(a).term;
-    world->clients().set_load({.calls_per_s = 500,
-                               .least_payload_bytes = 16'000,
-                               .most_payload_bytes = 16'000,
-                               .patience = 5s,
-                               .most_open = 6000});
-    wait(8s);
-    return {longest_silence(began), report(a).term != term};
-  }
-
   // Other scripts show that the group recovers, which takes long to simulate.
   void TearDown() override {}
 };
@@ -234,21 +211,6 @@ TEST_P(KnownIssues, ACallIsShedForOver3sEvenIfItIsSmall) {
   }
   EXPECT_FALSE(std::ranges::all_of(reads, &Attempt::answered));
   EXPECT_TRUE(report(d).hollow());
-}
-
-// The logs' own writes are quick, so nothing slows the load before they are full. The lead moves
-// only if a follower has some room left just then, so the test searches for such a run.
-TEST_P(KnownIssues, SlowCheckpointsFillEveryLogAndCanMoveTheLead) {
-  const Outcome quick = sell_with_checkpoints_of(100ms);
-  ASSERT_LT(quick.silence, 500ms);
-  ASSERT_FALSE(quick.new_term);
-  bool moved = false;
-  for (int tried = 0; tried < 8 && !moved; ++tried, ++setup.seed) {
-    const Outcome slow = sell_with_checkpoints_of(4s);
-    ASSERT_GT(slow.silence, 1s);
-    moved = slow.new_term && reached("leader's log is full");
-  }
-  EXPECT_TRUE(moved);
 }
 
 }  // namespace

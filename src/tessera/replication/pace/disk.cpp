@@ -32,6 +32,35 @@ void Disk::rest(Duration wrote_for, uint64_t used_bytes) {
   rests_until_ = std::min(std::max(rests_until_, context_.now) + time, context_.now + kLongestRest);
 }
 
+// Only the end of a checkpoint frees room, and a full log answers nobody. So once checkpoints have
+// proved slow, the log spends its last eighth at a rate that would last as long again. The group
+// then sheds its excess. A leader that is `alone` in that lets its log fill, and hands over.
+void Disk::ration(uint64_t used_bytes, Duration checkpoint_for, bool alone) {
+  const Instant now = context_.now;
+  const Duration elapsed = std::min(now - std::exchange(rationed_at_, now), kBacklog);
+  if (checkpoint_for < checkpoint_for_) last_checkpoint_ = checkpoint_for_;
+  checkpoint_for_ = checkpoint_for;
+  if (checkpoint_for > 0us) checkpoint_seen_ = now;
+  const Duration lasts = std::max(checkpoint_for, last_checkpoint_);
+  const uint64_t from = context_.settings.log_bytes / 16 * 13;
+  const uint64_t full = context_.settings.log_bytes / 16 * 15;
+  // The next checkpoint begins a turn after the last.
+  if (alone || lasts < kLongCheckpoint / 2 || checkpoint_seen_ < now - kBacklog ||
+      used_bytes >= full) {
+    allowed_bytes_ = UINT64_MAX;
+    return;
+  }
+  const auto earned = [&](Duration time) {
+    return static_cast<uint64_t>((full - used_bytes) * (1.0 * time / lasts));
+  };
+  const uint64_t most = std::max(from, used_bytes + earned(kBacklog));
+  allowed_bytes_ = std::min(std::min(allowed_bytes_, most) + earned(elapsed), most);
+  // An entry may overdraw it by far, and must still be followed by another soon.
+  allowed_bytes_ =
+      std::max(allowed_bytes_, used_bytes - std::min(used_bytes, earned(kLongestRest)));
+  if (allowed_bytes_ <= used_bytes) context_.wake_at(now + kBacklog / 10);
+}
+
 // A follower's disk is quick enough if its log takes all that it is sent, however long a sync is.
 // One that is no quicker than the leader's shows that as soon as the leader lets it run ahead.
 bool Disk::others_are_quick() {
@@ -88,7 +117,9 @@ void Disk::poll(const LogUsage& usage, Duration checkpoint_for) {
   // A leader whose disk alone is slow lets the others run ahead, and then hands over. During its
   // checkpoint it cannot tell that at first, unless their disks are all but idle.
   const bool may_be_as_quick = checkpoint_for > 0us && checkpoint_for < kTimeToCompare;
-  const bool quick = others_are_quick() && !may_be_as_quick;
+  const bool have_room = others_are_quick();
+  const bool quick = have_room && !may_be_as_quick;
+  ration(usage.used_bytes, checkpoint_for, context_.leads() && have_room);
   const bool idle = others_are_idle();
   in_force_ = !context_.leads() || !(quick || idle);
   if (room(usage) == 0) held_back_at_ = context_.now;
@@ -99,7 +130,8 @@ void Disk::poll(const LogUsage& usage, Duration checkpoint_for) {
 uint64_t Disk::room(const LogUsage& usage) const {
   if (!in_force_) return UINT64_MAX;
   if (context_.now < rests_until_) return 0;
-  return backlog_bytes_ - std::min(backlog_bytes_, usage.unwritten_bytes);
+  return std::min(backlog_bytes_ - std::min(backlog_bytes_, usage.unwritten_bytes),
+                  allowed_bytes_ - std::min(allowed_bytes_, usage.used_bytes));
 }
 
 }  // namespace tessera::pace

@@ -25,6 +25,7 @@ class Disk {
   [[nodiscard]] uint64_t room(const LogUsage& usage) const;
 
  private:
+  void ration(uint64_t used_bytes, Duration checkpoint_for, bool alone);
   void rest(Duration wrote_for, uint64_t used_bytes);
   [[nodiscard]] bool others_are_quick();
   [[nodiscard]] bool others_are_idle();
@@ -34,6 +35,11 @@ class Disk {
   LogUsage seen_;
   uint64_t backlog_bytes_ = UINT64_MAX;
   Duration latency_alone_{};  // Of a write, when there last was no checkpoint.
+  Duration checkpoint_for_{};
+  Duration last_checkpoint_{};  // How long it took.
+  Instant checkpoint_seen_ = Instant::min();
+  Instant rationed_at_ = context_.now;
+  uint64_t allowed_bytes_ = UINT64_MAX;  // How much of its budget the log may use for now.
   bool in_force_ = true;
   Instant rests_until_ = Instant::min();
   Instant wrote_at_ = Instant::min();
