@@ -13,7 +13,7 @@ class RecoveredCopies : public testing::TestWithParam<uint64_t> {
   Host::Image copy(Ip ip) {
     Host& host = site.host(ip);
     host.cut_power();
-    const Host::Image left = host.image();
+    Host::Image left = host.image();
     host.roll_back({left.data, {}, left.states});
     return left;
   }
