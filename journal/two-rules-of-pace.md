@@ -65,6 +65,9 @@ So the table has the best p50 of three runs, with the p99 of each later second o
 
 600,000 a second were shed in all three runs, with syncs of 13 to 31 ms.
 
+A nearly final build, with this release's other changes, had three runs of 5 s at 400,000: a p50 of 7.3, 9.2 and 14.3, a p99 of 19, 23 and 42, and 3.5 µs. Their median syncs were 1.6, 2.2 and 4.2 ms, and the best run's later seconds had 11 to 13.
+Each was followed by a run with two stuttering followers, and the 30 s allowed for both ran out all three times. Whether those runs hung is not known.
+
 Shorter gaps than a half gain nothing, because more syncs are slower ones. At 7.7 ms the body waits 1.7, the entry 1.2 and the log 1.6, and the mark's sync has to stay. So 5.5 ms needs a quicker disk, and no rule of pace gives it.
 
 ## One show's rush
