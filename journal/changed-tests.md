@@ -428,3 +428,55 @@ Each known issue from 75 on (75 to 82, and 84) has its row in `docs/tests.md`, a
 `Heir.ABequestOfArchivesDoesNotGoThroughTheKeysForEach` failed once under TSan, with 59 ms against 58. It held 1,000 events to 200 times the cost of one, which used to be a pass through 100,000 keys.
 With keys in bundles one event takes 0.3 ms, so the test compared only the events' own cost with itself. It now allows for that cost, measured before there are keys. A pass for each event would still take five times the limit's other part.
 A second reader (a model) found that such a pass still fails it, and that a cheap look at each bundle would not.
+
+## After 39c81843: replace, recover, pace and lost datagrams
+
+A second reader (a model), which made none of the changes, read the diff of the tests and of CI from 39c81843 to 2702a8b4, against the authors' lists. It built and ran nothing.
+Of the deleted unit tests of `vouch` and of stays it read only the names. The verdicts are as of 2702a8b4.
+
+### Weaker
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Firewalls.RecoverBringsBackAGroup...` | Its load ends before the power cut | Weaker. The load failed it, since the benchmark's model does not know that numbers leap after an accepted loss. The model should learn that. Only the runbooks have this fault under load |
+| `readiness.a_waiting_founder_joins...` | The fifth replica now runs | Needlessly weaker. The last sale no longer needs the fourth's vote. It should stop the fifth too |
+| `runbooks_test` | The same four seeds, with other weights and draws | Not on a list. They may play other stories now, and no record shows that they still follow every runbook. One old host may stay unfenced, where two could, as `recover` promises less |
+| `ByHand.RootDoesNotVouch...` | Deleted | It has lost its story. The guard is now in `recover --lend`, with no test |
+| Storage's `Vouch.*` | `Examine.*`, `Copies.*`, `HalfMoved.*` | Cuts, changed bits and power cuts are kept. No named test has a last write that only the mark holds reach a recovery, or a choice between two set-aside logs. Stray files and changed budgets are rightly dropped, since no copy counts |
+| `ReplierAfterAStall.ReachesNoClientUnderLoss` | After 850 ms it goes on with 12 owed entries of 16 | Weaker for such seeds, which meet no full queue. The set-up was changed after seed 17 failed. The faults and the 250 ms stand |
+| The gateway's `AtTwiceItsCapacityHttp1...` | At least 10% of the answers, where it was 80% | Weaker, because the product now gives up answers there. The other tests of overload are as strict |
+| `MixedSeeds.PassWithCopies...` | A copy counts as a lost disk, so only a minority moves | Weaker, as copies no longer vote. A copied majority has `RecoveredCopies` and the recovery's seeds. Fewer faults, the same seeds |
+| `LeftBehind`, on a power cut around a copy | They assert only readiness | The old ones also asserted the vote that is now gone. Neither sold a seat |
+| `Histories.ThatWereRecorded...` | One scenario, for several seeds | Slightly weaker. It records only after the stops, and one datagram is enough |
+| `WithoutEndBlock` | It repeats `recover` until that succeeds | Slightly weaker. A first try that fails for any reason goes unseen |
+| `going_back_events`, an event that came to the lost machines | It may be archived | It was an expected failure, and now passes by a smaller promise: the loss is reported, and no seat is sold twice |
+| `ARushOnSlowLinksIsExpectedToFailToEnd...` | It searches 16 seeds for the miss | Acceptable for an expected failure |
+
+These tests are new, and were eased after they were first written:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LossSeeds` | No groups of one. Old machines stop once every group has had a loss. Group 0 waits for the clock. The ledger excuses orders that unbarred old machines lack | All four followed failures. The second and third are known issues 15 and 76. The first was not traced, so it may hide a bug |
+| `PlantedSettlementBug`, `no_rule` | Any violation counts | Weaker. A seed that fails without the bug would pass it |
+| `RecoverySeeds.Pass` | 40 seeds, for 100. Newcomers get the present file at the end | Not on a list. The journal of the recovery reports 5,600 seeds that pass |
+| The benchmark's `LosesWhatReplicasSend...` | It asserts drops, and no share of the stage `resend` | Right, since a slow disk could hide that share. But no test asserts the stage now |
+
+### As strict, stricter, or rightly dropped
+
+| Test | Verdict |
+|---|---|
+| `moved`, `going_back`, `lost_marks`, `short_copies`, `whose_vote`, `rollback`, `left_behind`, `previous_hosts`, `previous_moves`, `vouch` | They keep the stories of `vacate` and the offline `vouch`. Where that refused, they assert no vote, a refusal without `--accept-loss`, and the sale or no second sale. Several expected failures now must pass |
+| `Rollbacks`, the other `ByHand`, `Firewalls.ACopy...` | As strict, with `recover`. Three founders can no longer begin alone, and the test says so |
+| `Stays` on deeds and overruling, `can_elect`, `Waits.OfACopy`, `ACopyAsksNoWitness...` | Rightly dropped with their mechanisms. Callers saw none of them |
+| `AReplicaThatStillReplaysIsNoStandby` | Nudges had made it weaker with no change of its text. It now drops them |
+| `NarrowLeader`, `TimedDisks.Hiccups...`, `SlowCheckpoints` | Stricter. Three expected failures are turned round, with the same faults and loads |
+| The nemesis, and random seeds | Harsher replacements, by the real command. Stopped machines refuse datagrams in odd seeds only, so both paths run |
+| `senders_test`, `MadeUpIds`, `DivideLoad`, `Consensus`, `Chaos`, `slips_test`, the fixtures of results and logs | They follow the code, with the same assertions |
+
+`WithoutEndBlock` saved a later generation for a cluster ID that other tests share, in a folder that outlasts the run. Each test of old data now has its own.
+
+These could fail by chance on a busy machine. None was seen to.
+
+- `replace_test` takes an image of a running replica, allows no shed call though it does not run alone, and gives new machines only the command's 10 s to start.
+- `previous_moves` kills replicas as soon as they log what it then needs on their disks.
+- `rollback`, `vouch` and `lost_marks` do not wait for some replicas to start. `vouch` waits 5 s for them, and `recover` 2 s.
