@@ -13,6 +13,9 @@ using testing::HasSubstr;
 
 class Recover : public testing::Test {
  protected:
+  void SetUp() override { reached_marks().clear(); }
+  static bool reached(std::string_view mark) { return reached_marks().contains(mark); }
+
   void cut_power(std::initializer_list<Ip> ips) {
     for (const Ip ip : ips) site.host(ip).cut_power();
   }
@@ -112,7 +115,7 @@ TEST_F(Recover, CopiesSupplyALogButNeverCount) {
   site.expect_sales(next, expect_recovery({old, next, {}, true}, false));
 }
 
-TEST_F(Recover, AnotherMachineBuildsIfTheBestLogsOwnerHasNoState) {
+TEST_F(Recover, AMachineWithASoundStateBuilds) {
   site.run_for(11s);  // For a checkpoint.
   cut_power({0, 1, 2, 3, 4});
   for (const Ip ip : {0, 1, 2}) site.host(ip).damage_state();
@@ -121,6 +124,18 @@ TEST_F(Recover, AnotherMachineBuildsIfTheBestLogsOwnerHasNoState) {
   const Recovering& command = site.recover({old, next, {}, true});
   ASSERT_TRUE(command.outcome) << command.refusal;
   site.expect_sales(next, command.outcome->generation);
+}
+
+TEST_F(Recover, SoDoesOneIfThatStateProvesDamagedOnlyWhenItIsRead) {
+  site.run_for(11s);  // For a checkpoint.
+  cut_power({3, 4});
+  site.run_for(50ms);  // So that the two with a sound state have shorter logs.
+  cut_power({0, 1, 2});
+  for (Ip ip = 0; ip < 5; ++ip) site.host(ip).lend();
+  site.start(next);
+  for (const Ip ip : {0, 1, 2}) site.host(ip).damage_state_unnoticed();
+  expect_no_loss({old, next});
+  EXPECT_TRUE(reached("builder failed"));
 }
 
 // Three have confirmed sales, and one of them has forgotten that.
@@ -197,6 +212,7 @@ TEST_F(Recover, GenerationsThatDoNotDescendFromEachOtherBothStopOnceTheyMeet) {
   EXPECT_EQ(replicas_running(2), 0);
   EXPECT_THAT(site.recover({third, third, next, true}).refusal, HasSubstr("--from"));
   site.expect_sales(third, expect_recovery({third, third, next, true, "10"}, false));
+  EXPECT_TRUE(reached("rival generation stopped"));
 }
 
 TEST_F(Recover, ALateFenceStopsNoFounder) {
@@ -226,6 +242,7 @@ TEST_F(Recover, AMachineThatWasSilentJoinsWhenItBoots) {
   const Generation generation = expect_recovery({old, names}, true);
   site.host(0).start();
   site.expect_sales(names, generation);
+  EXPECT_TRUE(reached("later generation joined"));
 }
 
 TEST_F(Recover, AFencedMachineThatMissedTheLastRecoveryJoinsItsGeneration) {
@@ -250,6 +267,7 @@ TEST_F(Recover, TheLowerOfTwoOperatorsGivesWay) {
   EXPECT_THAT(first.refusal, HasSubstr("gives way"));
   ASSERT_TRUE(second.was_lossless()) << second.refusal;
   site.expect_sales(third, second.outcome->generation);
+  EXPECT_TRUE(reached("earlier charter counted"));
 }
 
 TEST_F(Recover, AnOldFileDoesNotLeadBackToAnOldGeneration) {
@@ -285,11 +303,14 @@ TEST_P(RecoverPowerCut, WhileFencingIsRepeatedWithoutLoss) { cut_all_within("Fen
 TEST_P(RecoverPowerCut, WhileFoundingIsRepeatedWithoutLoss) { cut_all_within("Starting the new"); }
 INSTANTIATE_TEST_SUITE_P(AfterChanges, RecoverPowerCut, testing::Range<uint64_t>(0, 60, 6));
 
-TEST(RecoverySeeds, Pass) {
-  for (uint64_t seed = 1; seed <= 40; ++seed) {
+void expect_recoveries(uint64_t first_seed, uint64_t last_seed) {
+  for (uint64_t seed = first_seed; seed <= last_seed; ++seed) {
     EXPECT_EQ(run_recovery_seed(seed).violation, std::nullopt) << "seed " << seed;
   }
 }
+
+TEST(RecoverySeeds, Pass) { expect_recoveries(1, 40); }
+TEST(RecoverySeeds, MorePass) { expect_recoveries(41, 100); }
 
 TEST(RecoverySeeds, AreRepeatable) {
   EXPECT_EQ(run_recovery_seed(7).fingerprint, run_recovery_seed(7).fingerprint);

@@ -451,6 +451,10 @@ void Host::roll_back(const Image& image) {
 
 void Host::damage_state() {
   kill();
+  damage_state_unnoticed();
+}
+
+void Host::damage_state_unnoticed() {
   if (const auto state = state_in(storage::state_folder_of(kHostData))) state->damage();
 }
 

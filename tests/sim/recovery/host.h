@@ -45,6 +45,7 @@ class Host {
   void put_data(const Image& image);  // Its mark stays.
   void roll_back(const Image& image);
   void damage_state();
+  void damage_state_unnoticed();  // The process runs on.
 
   // Empty while it stops its replica.
   std::optional<recovery::Holding> on_call(const recovery::Call& call);
