@@ -116,7 +116,7 @@ constexpr auto kBugs = std::to_array<Bug>({
     {"target_forgets_arrival", "one seller"},
     {"target_ignores_epoch", "the inventory cannot read"},
     {"source_ignores_epoch", "one seller"},
-    {"elsewhere_stored", "backup", Plot::kBustle, 71},
+    {"elsewhere_stored", "backup", Plot::kBustle, 44},
     {"no_position_lead", "model"},
     {"no_time_floor", "model"},
     {"freeze_ages_holds", "model"},
