@@ -148,17 +148,18 @@ TEST_F(DiskPaces, ALeaderLetsIdleFollowersRunAheadDuringItsCheckpoint) {
   EXPECT_EQ(room(), 0);
 }
 
-// It asserts the miss. See journal/bugs/slow-leader-keeps-the-lead.md.
-TEST_F(DiskPaces, ALeaderIsExpectedToFailToLetQuickFollowersRunAheadDuringItsCheckpoint) {
+TEST_F(DiskPaces, ALeaderLetsQuickFollowersWithSlowSyncsRunAheadDuringItsCheckpoint) {
   context.leader = context.id;
   followers.strain_us = 60'000;  // Their syncs are slow, whatever they write.
+  followers.write_us = 50'000;
   write(kMiB, 100ms, 100ms);
   disk.unwritten_bytes = kMiB;
-  for (Duration checkpoint_for = 200ms; checkpoint_for < 11s; checkpoint_for += 100ms) {
-    write(kMiB, 100ms, checkpoint_for);
-    ASSERT_EQ(room(), 0);
-    ASSERT_TRUE(context.at_disks_pace);
-  }
+  for (int round = 0; round < 30; ++round) write(kMiB, 100ms, 1s);
+  EXPECT_EQ(room(), 0);
+  followers.write_us = 2000;
+  for (int round = 0; round < 21; ++round) write(kMiB, 100ms, 1s);
+  EXPECT_EQ(room(), UINT64_MAX);
+  EXPECT_FALSE(context.at_disks_pace);
 }
 
 TEST_F(DiskPaces, FollowersWhoseSyncsAreSlowMayStillRunAhead) {
