@@ -68,7 +68,7 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.echoes_us.fill(number(kFar));
   status.state.emplace();
   status.reckoned = number(kFar);
-  status.write_us = status.strain_us = UINT32_MAX;
+  status.strain_us = UINT32_MAX;
   status.delay_us = UINT16_MAX;
   status.dispute.own = {kFar};
   status.intake_wait_us = status.work_wait_us = status.relayed_clients = UINT32_MAX;

@@ -18,7 +18,7 @@ constexpr Duration kHoldLasts = 2s;
 // A follower's disk counts as slow for this many times as long as its log has waited. So an
 // overload is remembered from one checkpoint to the next, and a hiccup is not.
 constexpr int kSlowPerWait = 8;
-constexpr Duration kIdleWrite = Disk::kBacklog / 8;
+constexpr Duration kIdleSync = Disk::kBacklog / 8;
 
 }  // namespace
 
@@ -79,15 +79,14 @@ bool Disk::others_are_quick() {
 }
 
 // A log that is held back passes its entries on in bursts, each of which takes its own disk tens of
-// milliseconds. A disk that writes every one at once is far quicker, even than twice this one,
-// however long its syncs take.
+// milliseconds. A disk that syncs every one at once is far quicker, even than twice this one.
 bool Disk::others_are_idle() {
   const Instant now = context_.now;
   ReplicaSet idle = 0;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const wire::Status& status = roster_[id].status;
     if (filled_at_ < now - kLongestWrite || !roster_.alive(id) || status.log_full ||
-        Duration(status.write_us.value_or(status.strain_us)) > kIdleWrite) {
+        Duration(status.strain_us) > kIdleSync) {
       idle_since_[id] = now;
     }
     if (now > idle_since_[id] + kHoldLasts) idle |= only(id);
@@ -110,7 +109,6 @@ void Disk::poll(const LogUsage& usage, Duration checkpoint_for) {
     const uint64_t least = is_short ? backlog_bytes_ : kLeastBacklogBytes;
     backlog_bytes_ = std::max<uint64_t>(bytes * backlog / wrote_for, least);
     wrote_at_ = context_.now;
-    write_time_ = wrote_for - std::min(wrote_for, latency_alone_);
     if (checkpoint_for > kLongCheckpoint) rest(wrote_for, usage.used_bytes);
   }
   if (usage.unwritten_bytes >= backlog_bytes_) filled_at_ = context_.now;

@@ -24,9 +24,6 @@ class Disk {
   // How many more bytes the log may take now.
   [[nodiscard]] uint64_t room(const LogUsage& usage) const;
 
-  // What the last write took for its bytes, without the disk's latency and the sync.
-  [[nodiscard]] Duration write_time() const { return write_time_; }
-
  private:
   void ration(uint64_t used_bytes, Duration checkpoint_for, bool alone);
   void rest(Duration wrote_for, uint64_t used_bytes);
@@ -38,7 +35,6 @@ class Disk {
   LogUsage seen_;
   uint64_t backlog_bytes_ = UINT64_MAX;
   Duration latency_alone_{};  // Of a write, when there last was no checkpoint.
-  Duration write_time_{};
   Duration checkpoint_for_{};
   Duration last_checkpoint_{};  // How long it took.
   Instant checkpoint_seen_ = Instant::min();

@@ -34,7 +34,6 @@ class Applier {
   [[nodiscard]] std::optional<Stamp> state_stamp() const;
   // How many bytes of bodies the log should take in this turn.
   [[nodiscard]] uint64_t log_room() const;
-  [[nodiscard]] Duration write_time() const { return disk_pace_.write_time(); }
   [[nodiscard]] bool log_has_room() const { return log_room() > 0; }
 
  private:

@@ -124,7 +124,6 @@ void StatusSender::send() {
   hangs_.look(room);
   wire::Status next = status();
   next.log_full = !room;
-  next.write_us = std::min<int64_t>(from_.applier.write_time().count(), UINT32_MAX);
   next.hears = roster_.all_alive();
   next.queue_ms = std::min<int64_t>(roster_.paths().own_queue() / 1ms, UINT16_MAX);
   next.relayed_clients = from_.intake.relayed_clients();

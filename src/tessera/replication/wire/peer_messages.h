@@ -181,8 +181,6 @@ struct Status {
   uint16_t sale_key = 0;             // A tag of it, or 0 if it does not say.
   uint16_t second_sale_key = 0;      // One that it also accepts during a rotation, or 0.
   std::optional<uint16_t> delay_us;  // As peers::Paths::mean_delay.
-  // What its log's last write took for its bytes. Without it, `strain_us` is an upper bound.
-  std::optional<uint32_t> write_us;
 
   // It can give the entries after this one to a peer that is catching up.
   [[nodiscard]] Index gives_after() const {
