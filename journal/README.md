@@ -13,6 +13,8 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Which replicas keep a payload | [late-keepers](late-keepers.md) |
 | When a client sends a body | [batching](batching.md) |
 | What shorter gaps between batches gain and cost | [pace-and-wait](pace-and-wait.md) |
+| Two rules in place of five controllers, stutters, and one show's rush | [two-rules-of-pace](two-rules-of-pace.md) |
+| What one lost datagram costs | [lost-datagrams](lost-datagrams.md) |
 | Which digests decide identity | [digests](digests.md) |
 | How to tell a restored or cloned process from its original | [copies-of-a-process](copies-of-a-process.md), [the bug](bugs/restored-gateway-gets-anothers-hold.md) |
 | How to compress payloads | [payload-compression](payload-compression.md) |
@@ -43,6 +45,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Decision | In |
 |---|---|
 | How many syncs a failover may take | [slow-disk-failover](slow-disk-failover.md), [crawling-disks](crawling-disks.md) |
+| How to know that a process has ended | [refusals](refusals.md) |
 | How to fail over behind full queues | [full-queues](full-queues.md), [slow-link-margin](slow-link-margin.md), [busy-machines](busy-machines.md) |
 | What to do when the quorum needs a replica that lags | [lagging-quorum](lagging-quorum.md), [far-followers](far-followers.md) |
 | How a rebuild, a restart and a start cope with a large state | [catching-up-at-size](catching-up-at-size.md) |
@@ -55,7 +58,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 |---|---|
 | How to lay out the inventory in memory | [apply-cache-misses](apply-cache-misses.md) |
 | How near the apply thread is to its floor, and its pauses | [apply-floor](apply-floor.md) |
-| What the apply thread spends on a request, what went, and what could go next | [apply-in-place](apply-in-place.md) |
+| What the apply thread spends on a request, what went, and what could go next | [apply-in-place](apply-in-place.md), [apply-once](apply-once.md) |
 | Who owns an event's seats, results and residence | [one-owner](one-owner.md) |
 | The pace, who is late, and what is no queue | [one-pace](one-pace.md) |
 | Five groups on separate machines | [five-groups](five-groups.md) |
@@ -92,8 +95,10 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | What a replica does in case its whole machine was rolled back | [probation](probation.md) |
 | How a replica proves that its disk is its newest | [proof-in-memory](proof-in-memory.md) |
 | Why a proof that stayed behind on a machine does not count | [stale-proofs](stale-proofs.md) |
-| How to keep any number of old copies from acting | [lines-of-stays](lines-of-stays.md) |
-| How to move a replica, and recover a group (a design) | [recover](recover.md) |
+| How to keep any number of old copies from acting | [lines-of-stays](lines-of-stays.md), which [vouch-only-reboots](vouch-only-reboots.md) supersedes |
+| How to move a replica, and how callers find it | [replace](replace.md) |
+| How to recover a group, and why four fences are enough | [recover](recover.md) |
+| How a group that has lost sales finds out which events are its own | [settlement](settlement.md) |
 | Where a container keeps its mark and its proof | [containers](containers.md) |
 | How a copy shows that its log is whole | [end-block](end-block.md) |
 | When set-aside files may go | [set-aside-files](set-aside-files.md) |
@@ -111,7 +116,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Decision | In |
 |---|---|
 | How to move and seal datagrams | [udp-path](udp-path.md) |
-| What a byte costs from the socket to the disk, and why the mark stays on its path | [one-pass](one-pass.md) |
+| What a byte costs from the socket to the disk, and why the mark stays on its path | [one-pass](one-pass.md), [bytes-and-wake-ups](bytes-and-wake-ups.md) |
 | When to resolve names, and where answers leave from | [names-and-addresses](names-and-addresses.md) |
 | How to find a path's size | [narrow-paths](narrow-paths.md) |
 | How to keep dead machines from filling a socket | [dead-machines](dead-machines.md) |
@@ -186,6 +191,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Twentieth | [independent-check-20](independent-check-20.md) | |
 | Those for 0.4.0, and where the refused work is kept | [independent-check-21](independent-check-21.md), [independent-check-22](independent-check-22.md), [independent-check-23](independent-check-23.md), [independent-check-24](independent-check-24.md) | |
 | Where the features of 0.5.0 meet the fixes of 0.4.0 | [independent-check-25](independent-check-25.md) | |
+| `replace` and `recover`, from the manual | [independent-check-26](independent-check-26.md) | |
 
 [A first use from the manual alone](newcomer.md) tried the features of fc98a52f.
 

@@ -93,3 +93,8 @@ So ASan's clusters under load run as they used to, two at a time with nothing be
 
 A cold run of 512b9551 on 32 quiet cores was far over the aim of 40 minutes. The builds ended at 734 s, the plain tests at 1,404 s and the lint at 1,990 s, and the simulator under ASan after that.
 One test of the checker took 450 s of its 600 under TSan and held up the rest, so TSan leaves it out. Three simulated tests took 600 to 800 s of wall time under ASan at idle priority. Their processor time was not measured, and the guard against a runaway is now 900 s.
+
+## Caches
+
+clang-tidy takes a third of a run's processor time, so a run that passes leaves a stamp, named after the contents of everything that it read. `clang-scan-deps` lists those files in about a tenth of a second.
+The builds go through ccache. Neither shortens a cold run.

@@ -30,7 +30,7 @@ All those runs had [a rule for the backlog](hiccups-pass-for-a-full-disk.md) tha
 **Still open.** Followers whose syncs take longer than that never look idle, so there the leader stays as before. A slow sync and a slow disk look alike in a status.
 
 **A third attempt.** Each status also told how long the last write took without its sync and the disk's latency, and the leader judged idleness by that. The unit test that asserts the miss could then be turned round.
-But in the one run of `hands_over_after_a_slow_spell`, on a machine at a load of 130, the leader still stayed for 5 s. Why was not traced: any status that says a follower's log is full still starts the 2 s again. It was left out.
+But in the one run of `hands_over_after_a_slow_spell`, on a machine at a load of 130, the leader still stayed for 5 s. Why was not traced: any status that says a follower's log is full still starts the 2 s again. It is in 53736e20, which the next commit reverts.
 
 **Tests.** `DiskPaces.FollowersWhoseSyncsAreSlowMayStillRunAhead`, `FollowersHiccupsDoNotAddUpToASlowDisk` and `AShortWriteMakesNoDiskLookSlow`, and `slow_disk.a_leader_whose_disk_alone_is_overloaded_hands_over_where_syncs_are_slow`.
 The second fix has `TimedDisks.ALeaderWhoseDiskAloneStaysSlowHandsOver` and `DiskPaces.ALeaderLetsIdleFollowersRunAheadDuringItsCheckpoint`.
