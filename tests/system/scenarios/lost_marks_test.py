@@ -61,7 +61,7 @@ def test_a_copy_from_init_does_not_vote_beside_replicas_that_rejoin():
     cluster = sell_without_replica_1_and_move()
     shutil.rmtree(cluster.data(0, 0))
     shutil.copytree("from-init", cluster.data(0, 0))
-    cluster.start_all(wait=False)
+    start_and_hear(cluster, 0, 1, 2)
     promise(within(20, lambda: "is rejoining" in cluster.log(0, 0)), "the copy did not wait")
     promise(vouch(cluster, 0).returncode != 0, "vouch made the copy a founder")
     expect_the_sales(cluster)

@@ -4,6 +4,7 @@ The previous one is found as in previous_release_test.py.
 """
 
 import shutil
+import signal
 
 from data_files import has_order, start_and_hear as start_replicas
 from leftovers import unpack
@@ -85,7 +86,7 @@ def test_a_move_that_was_called_off_late_in_format_3_keeps_what_one_peer_has():
         original("vouch", "--yes", "--accept-loss")
     start(a, b, *originals)
     eventually(lambda: all("left behind" in one.log() for one in originals), "their learning it")
-    stop(a, b, *originals)
+    cluster.stop(how=signal.SIGTERM)  # So that what they have logged is on their disks too.
     upgrade_and_promise_a_refusal(*originals)
     recover_from(cluster, (a, b), originals)
     promise_the_sale(cluster)

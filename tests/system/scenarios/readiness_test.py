@@ -101,7 +101,7 @@ def test_a_waiting_founder_joins_a_majority_that_has_begun():
     drop(f"ip saddr {late.ip} ip daddr {d.ip} udp sport {late.port + 1}")
     bring_up(late)
     promise(within(PATIENCE_S, d.is_ready), "the fourth still waits")
-    a.stop()
+    stop(a, late)
     cluster("event", "create", "gala", "--grid", "1x1x9", "--timeout", "60s")
     sell(cluster)
 

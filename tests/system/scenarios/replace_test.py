@@ -1,13 +1,14 @@
 """`tessera replace` while the group sells, and how callers find the group afterwards."""
 
 import os
+import re
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import scenario
 from machines import Machine, bring_up, sell, selling
-from rig import Cluster, Web, ip_of, port_of, roll_back
+from rig import HEARD, Cluster, Web, ip_of, port_of, roll_back
 from scenario import PATIENCE_S, eventually, promise, within
 
 HOLD = {"buyer": "7", "best": {"count": 1}}
@@ -27,6 +28,8 @@ def start_successor(cluster, group, place, site=2):
         "--group", group, "--replica", place, "--name", name_of(group, place, site),
         "--marks", home / "marks", env=os.environ | {"XDG_STATE_HOME": str(home)},
         prefix=("unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm && exec "$@"', "-"))
+    log = cluster.folder / f"{home.name}.out"
+    eventually(lambda: re.search(HEARD, log.read_text()), f"the start of {home.name}")
     return f"{place}={name_of(group, place, site)}"
 
 
@@ -160,9 +163,10 @@ def test_fenced_machines_show_the_way_and_a_caller_never_goes_back():
         return cluster.gateway("--call-timeout-ms", 2000, file=before, env=own)
 
     sell(cluster, 3)
+    old.stop()
     image = old.image()
+    bring_up(old)
     new = start_successor(cluster, 0, 0).partition("=")[2]
-    eventually(lambda: "serving" in (cluster.folder / "site2-g0-r0.out").read_text(), "its start")
     cluster("recover", "--group", 0, new)
     web = start_gateway()
     eventually(lambda: web("POST", "/v1/events/gala/holds", HOLD, key="1")[0] == 201, "a hold")

@@ -26,6 +26,11 @@ def start(cluster, *replicas):
         cluster.start(*replica)
 
 
+def hear(cluster, *replicas):
+    """Starts them, and waits until an operator's command can reach them."""
+    start_and_hear(cluster, *(place for _, place in replicas))
+
+
 def await_ready(replica):
     """Unlike `tessera status`, this adds nothing to the log."""
     eventually(lambda: Web(port_of(*replica) + 2)("GET", "/readyz")[0] == 200, "its readiness")
@@ -198,7 +203,7 @@ def roll_back_to_a_vouch(rebooted):
     cluster = founded()
     cluster.stop()
     reboot(C)
-    start(cluster, C)
+    hear(cluster, C)
     vouch(cluster, C)
     cluster.stop(C)
     image = snapshot(cluster, C)
@@ -233,7 +238,7 @@ def test_a_vouch_just_after_a_start_is_not_refused_for_replicas_that_will_wait()
     cluster = founded(election_timeout_ms=1000)
     cluster.stop()
     reboot(*ALL)
-    start(cluster, A, B, C)
+    hear(cluster, A, B, C)
     promise(vouch(cluster, A, B, C, check=False).returncode == 0, "the three count as voters")
     promise(hold_the_seat(cluster, 300).returncode == 0, "the group still waits")
 
@@ -244,9 +249,9 @@ def test_three_that_wait_for_a_replica_without_its_mark_go_on_once_vouched_for()
     sell_without_a_and_b(cluster)
     reboot(*ALL)
     shutil.rmtree(cluster.marks(*D))
-    start(cluster, A, B, C)
+    hear(cluster, A, B, C)
     expect_c_to_wait(cluster)
-    start(cluster, D)
+    hear(cluster, D)
     promise("it has no vote" in vouch(cluster, D, check=False).stderr, "a copy could vote")
     vouch(cluster, A, B, C)
     promise("conflict" in hold_the_seat(cluster, 300).stdout, "the sale was lost")
@@ -262,7 +267,7 @@ def test_a_restored_machine_waits_though_the_other_holders_have_lost_their_marks
     reboot(C, D, E)
     for replica in D, E:
         shutil.rmtree(cluster.marks(*replica))
-    start(cluster, *ALL)
+    hear(cluster, *ALL)
     expect_c_to_wait(cluster)
     recover_with_loss(cluster)
     promise("conflict" in hold_the_seat(cluster, 300).stdout, "the sale was lost")
@@ -274,7 +279,7 @@ def test_three_that_reboot_beside_two_empty_disks_go_on_once_vouched_for():
     reboot(*ALL)
     for replica in D, E:
         shutil.rmtree(cluster.data(*replica))
-    start(cluster, *ALL)
+    hear(cluster, *ALL)
     expect_c_to_wait(cluster)
     vouch(cluster, A, B, C)
     promise("conflict" in hold_the_seat(cluster, 300).stdout, "the sale was lost")

@@ -15,7 +15,7 @@ def test_it_is_taken_just_after_a_majority_has_stopped():
     rebooted, *gone = [machine for machine in machines if machine.place != leader][:3]
     stop(rebooted, *gone)
     rebooted.reboot()
-    rebooted.start()
+    start_and_hear(rebooted)
     done = rebooted.vouch()
     promise("no longer waits" in done.stdout, done)
     promise_the_sale(cluster)

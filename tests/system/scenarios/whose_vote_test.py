@@ -40,7 +40,7 @@ def test_a_replaced_replica_gets_no_vote_back():
     cluster.stop((0, 2))
     wait_until_none_leads(cluster)
     cluster.start(0, 0, file=first)
-    eventually(lambda: cluster.log(0, 0).count("serving") == 2, "its start")
+    eventually(lambda: cluster.log(0, 0).count("serving") >= 2, "its start")
     cluster("vouch", "-g", 0, "-r", 0, "--yes", file=first, check=False)
     done = cluster("hold", "gala", "--buyer", 3, "--best", 1, "--timeout", "3s", check=False)
     promise(done.returncode != 0, "it counts in a majority")
