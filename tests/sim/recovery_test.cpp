@@ -303,6 +303,53 @@ TEST_P(RecoverPowerCut, WhileFencingIsRepeatedWithoutLoss) { cut_all_within("Fen
 TEST_P(RecoverPowerCut, WhileFoundingIsRepeatedWithoutLoss) { cut_all_within("Starting the new"); }
 INSTANTIATE_TEST_SUITE_P(AfterChanges, RecoverPowerCut, testing::Range<uint64_t>(0, 60, 6));
 
+// A lone replica's directory has two copies of its files, and only one has all the sales.
+void recover_from_two_copies(uint64_t seed, bool newer_came_first, bool both_are_set_aside) {
+  Site site{seed, 1};
+  Host& host = site.host(0);
+  host.kill();
+  Host::Image first = host.image();
+  host.start();
+  site.expect_sales(site.names(0), {});
+  host.kill();
+  Host::Image second = host.image();
+  if (newer_came_first) std::swap(first, second);
+
+  const auto start_without_a_mark = [&](const Host::Image& image) {
+    host.roll_back({image.data, {}, image.states});
+    host.start();
+    site.run_for(100ms);
+    host.kill();
+  };
+  start_without_a_mark(first);
+  Host::Image rejoined = host.image();
+  std::erase_if(rejoined.data,
+                [](const auto& file) { return !file.first.starts_with("set-aside"); });
+  ASSERT_FALSE(rejoined.data.empty());
+  second.data.merge(rejoined.data);
+  second.states.merge(rejoined.states);
+  if (both_are_set_aside) {
+    start_without_a_mark(second);
+  } else {
+    host.put_data(second);
+  }
+
+  host.lend();
+  site.start(site.names(1));
+  const Recovering& command = site.recover({site.names(0), site.names(1), {}, true});
+  ASSERT_TRUE(command.outcome) << command.refusal;
+  EXPECT_TRUE(site.books.has_kept_all({}, command.outcome->generation));
+  site.expect_sales(site.names(1), command.outcome->generation);
+}
+
+TEST(RecoverTwoCopies, TakesTheNewerOfTwoThatAreSetAside) {
+  // Their folders have random names.
+  for (uint64_t seed = 1; seed <= 8; ++seed) recover_from_two_copies(seed, seed % 2 == 0, true);
+}
+
+TEST(RecoverTwoCopies, TakesOneInPlaceThatIsNewer) { recover_from_two_copies(1, false, false); }
+TEST(RecoverTwoCopies, TakesOneSetAsideThatIsNewer) { recover_from_two_copies(1, true, false); }
+
 void expect_recoveries(uint64_t first_seed, uint64_t last_seed) {
   for (uint64_t seed = first_seed; seed <= last_seed; ++seed) {
     EXPECT_EQ(run_recovery_seed(seed).violation, std::nullopt) << "seed " << seed;

@@ -1,4 +1,6 @@
 // Five replicas as an operator starts them: `tessera init`, then `tessera serve` with no options.
+#include <unistd.h>
+
 #include <csignal>
 #include <map>
 
@@ -139,6 +141,14 @@ TEST_F(ByHand, ThreeFoundersTakeNoVouchAndBeginWhenTheOthersCome) {
   running_.erase(0);
   running_.erase(1);
   expect_the_order();
+}
+
+TEST_F(ByHand, RootDoesNotLendAnotherUsersReplica) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can give a file away";
+  ASSERT_EQ(chown((folder_ / "g0-r0/identity").c_str(), 65534, 65534), 0);
+  const Ran refused = run_tessera({"recover", "--lend", folder_ / "g0-r0", "-c", file_});
+  EXPECT_EQ(refused.code, 1);
+  EXPECT_TRUE(mentions(refused.output, "as the replica's user")) << refused.output;
 }
 
 TEST_F(ByHand, ThreeUnusedDirectoriesDoNotFoundTheGroupAgain) {

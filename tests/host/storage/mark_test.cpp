@@ -5,6 +5,7 @@
 
 #include "host/storage/rig.h"
 #include "tessera/base/codec.h"
+#include "tessera/host/storage/examine.h"
 #include "tessera/host/storage/files.h"
 
 namespace tessera::storage {
@@ -151,6 +152,16 @@ TEST(Marks, ACarriedRecordMovesWithTheMarkAndGoesBackIntoTheLog) {
   rig.power_cut();
   seen.clear();
   inspect_log(rig.disk, "/data", std::nullopt, collect_into(seen));
+  EXPECT_EQ(seen, rig.records);
+}
+
+TEST(Marks, ARecoveryGetsTheRecordThatOnlyTheMarkHas) {
+  MarkAhead rig;
+  rig.stop();
+  rig.disk.restore("/data", rig.before);
+  Records seen;
+  const StoredLog log = logs_in(rig.disk, "/data").at(0);
+  EXPECT_EQ(examine(rig.disk, rig.options(), log, collect_into(seen)).doubt, "");
   EXPECT_EQ(seen, rig.records);
 }
 
