@@ -399,6 +399,12 @@ TEST_F(WrongHistory, AFalseAlarmIsExpectedForAnOutageThatNoGroupLists) {
   EXPECT_FALSE(check().ok());
 }
 
+// A known issue. The benchmark does not learn that `recover --accept-loss` has made numbers leap.
+TEST_F(WrongHistory, AFalseAlarmIsExpectedForAnOrderNumberAfterALoss) {
+  expect_wrong(add(api::Purchase{kFirst}, api::Purchased{1, 200}),
+               api::Purchased{api::OrderId{1} << 40, 200});
+}
+
 TEST_F(WrongHistory, ResultThatDoesNotDecode) {
   Spool spool;
   Recorder(spool).record(
