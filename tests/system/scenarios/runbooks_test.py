@@ -7,12 +7,20 @@ import scenario
 from runbooks.play import play
 
 
+def test_seed_1():
+    play(1)
+
+
 def test_seed_9():
     play(9)
 
 
 def test_seed_10():
     play(10)
+
+
+def test_seed_25():
+    play(25)
 
 
 def test_seed_26():
