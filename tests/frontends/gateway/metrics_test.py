@@ -32,7 +32,7 @@ class Metrics(ClusterTest):
         self.assertGreater(metrics[f"{waits}_sum{{{HOLDS}}}"], 0)
         stages = [total for name, total in metrics.items()
                   if name.startswith("tessera_gateway_stage_seconds_sum")]
-        self.assertEqual(len(stages), 9)
+        self.assertEqual(len(stages), 10)
         self.assertGreater(sum(stages), 0)
         self.assertGreater(metrics['tessera_gateway_stage_seconds_count{stage="log"}'], 40)
 
