@@ -5,7 +5,7 @@ An outside tester (a model) read this release's journal for finds that were neit
 | Find | Now |
 |---|---|
 | The bare commands could give a date other decimals than its series | Mended: the group refuses the `CreateEvent`. Series are new in format 4, so no release has logged such a date. The random histories draw assumed decimals for half of their manifests, so they meet this refusal too |
-| [Sides are not seen in full-width or Arabic digits](independent-check-15.md), and nor are missing seats | [Mended](bugs/opposite-sides-are-sold-as-a-pair.md#other-digits). The file's digest changes, so a retry across the upgrade sends 0.2.0's reading too |
+| [Sides are not seen in full-width or Arabic digits](independent-check-15.md), and nor are missing seats | [Mended](bugs/opposite-sides-are-sold-as-a-pair.md). The file's digest changes, so a retry across the upgrade sends 0.2.0's reading too |
 | An event that 0.2.0 imported [keeps its false pairs](bugs/opposite-sides-are-sold-as-a-pair.md) | Issue 15. Only the changelog had said so |
 | [curl with `--parallel` may lose a refusal](independent-check-18.md) | Listed. The test shows the early reset, without curl |
 | [Two false alarms of `bench`](what-two-checks-left.md) | Listed. The tests give the checker what the benchmark would, so a fix in the benchmark alone would not fail them |

@@ -83,6 +83,17 @@ In 4 seeds the last recovery asked for `--accept-loss` though no disk was lost o
 
 The last needs an old cluster file and a partition from the new machines, which chance seldom brought together. The seeds now have that as a step, and the test of each bug fails unless a seed notices it.
 
+## What the command told an operator
+
+An outside tester (a model) followed the runbooks, and was misled in these ways.
+
+| Find | Cause | Repair |
+|---|---|---|
+| After a lossy run was cut short, the repeat named no lost event, or said "Nothing was lost" | It reported what this run had seen | Every run prints the group's own record of its last loss |
+| With no addresses and an old cluster file, it moved a healthy group back to replaced machines | The file's names were taken for the operator's wish | It refuses names that the best log's members have left, unless they are given |
+| 60 s of silence in 6 of 15 recoveries with random restarts | It waited for founders that had restarted, and so could never found | It starts again once the answers show that |
+| A lender listened at its predecessor's address | `--lend` had no `--name` | It has, and prints its address |
+
 ## A minute for 1 GB
 
 One group with the default log took purchases of 16 KB until its state had 1 GB. Three replicas were then killed, and started on empty directories. The times run from the command to the first sale.
@@ -108,5 +119,7 @@ An export reads a MiB ahead into one buffer, so four streams in different files 
 
 - **`--accept-loss` has a price.** Unfenced hosts can sell to clients that have heard nothing new. So can two generations that know nothing of each other, until they meet.
 - **The flag is asked for without need** if disks were carried to other hosts, if the newcomers of an earlier try have died, or if a replica lost power between telling a stay and syncing it.
+- **A holder whose state is damaged offers none of its log** (`HeldDirectory::read_logs`), although another's sound state could join it. Such a recovery loses more than it must.
+- **The time after which sales may be lost is not in the state.** The refusal and the run that accepts the loss print it. A later run has only the generation and the events.
 - **A backup cannot be lent.** A group with no files left needs a restore of the whole cluster.
 - **The simulator's books are of one group.** Moving events are in the seeds of the settlement, which cut a log short without this command.

@@ -85,6 +85,42 @@ TEST_F(Recover, AGroupWithALeaderIsLeftAlone) {
   site.expect_sales(old, {});
 }
 
+TEST_F(Recover, AnOldFileAloneDoesNotMoveAGroupBack) {
+  site.start(next);
+  const Generation generation = expect_recovery({old, next}, true);
+  EXPECT_THAT(site.recover({.listed = old, .names = old, .in_place = true}).refusal,
+              HasSubstr("has moved to 10,11,12,13,14"));
+  site.expect_sales(next, generation);
+  expect_no_loss({old, old});
+}
+
+TEST_F(Recover, AFileWithNewNamesIsNotTakenForAnOldOne) {
+  site.start(next);
+  expect_no_loss({.listed = next, .names = next, .others = old, .in_place = true});
+}
+
+TEST_F(Recover, FoundersThatRestartCostNoLongWait) {
+  site.start(next);
+  const Recovering& command = until_it_says({old, next}, "Starting the new");
+  for (const Ip ip : {10, 11, 12}) site.host(ip).kill();
+  site.start(next);
+  site.run_until("the next try", 5s, [&] { return !command.running(); });
+  ASSERT_TRUE(command.was_lossless()) << command.refusal;
+  site.expect_sales(next, command.outcome->generation);
+}
+
+TEST_F(Recover, ALossIsToldBeforeItIsAcceptedAndBeforeTheFounding) {
+  wipe_and_start({0, 2, 4});
+  EXPECT_THAT(site.recover({old, old}).refusal, HasSubstr("all sales of events that have moved"));
+  until_it_says({old, old, {}, true}, "Starting the new generation. Sales after");
+}
+
+TEST_F(Recover, AChosenHistoryIsNotSaidToLoseOnlyLaterSales) {
+  wipe_and_start({0, 2, 4});
+  until_it_says({old, old, {}, true, "1"},
+                "Starting the new generation. All sales that the history of 1 lacks");
+}
+
 TEST_F(Recover, ThreeFencesAreRefusedWithNothingChanged) {
   cut_power({3, 4});
   site.start(next);

@@ -273,6 +273,7 @@ TEST_F(Settlements, TheOthersSellAndMoveEventsWhileASettlementWaitsForAGroup) {
   const auto stalls =
       cluster_.group(1).leader()->machine().state().custody()->load(cluster_.now(), 0).stalls;
   EXPECT_NE(stalls.at(0).find("until group 3 answers"), std::string::npos);
+  EXPECT_NE(stalls.at(0).find("the present cluster file"), std::string::npos);
 
   faults_.crash_leader(1);
   faults_.heal();

@@ -7,6 +7,16 @@
 namespace tessera::admin {
 namespace {
 
+TEST(Advice, NamesVouchOnlyIfThatMakesAMajority) {
+  replica::Report report;
+  report.membership = founding_membership(5);
+  report.awaited = only(3) | only(4);
+  EXPECT_NE(describe_wait(0, 1, report).find("vouch --group 0 --replica 1"), std::string::npos);
+  report.awaited |= only(2);
+  EXPECT_EQ(describe_wait(0, 1, report).find("vouch"), std::string::npos);
+  EXPECT_NE(describe_wait(0, 1, report).find("tessera recover"), std::string::npos);
+}
+
 class Protocol : public testing::Test, public Network {
  protected:
   static constexpr ReplicaId kReplica = 2;

@@ -105,7 +105,9 @@ def test_the_previous_releases_files_move_without_a_loss():
         machine.program = PROGRAM
         machine.lend()
     start_and_hear(*new)
-    promise("Nothing was lost" in recover(cluster, places_of(new)).stdout, "it reports a loss")
+    said = recover(cluster, places_of(new)).stdout
+    promise("Nothing was lost" in said, "it reports a loss")
+    promise("tessera upgrade finish" in said, "it is silent about the new format")
     promise_the_sale(cluster)
     stop(*old)
     old[0].program = OLD

@@ -7,7 +7,8 @@ import subprocess
 from pathlib import Path
 
 import scenario
-from machines import Machine, all_ready, bring_up, hold, sell, selling, start, stop
+from machines import (Machine, all_ready, bring_up, hold, recover, sell, selling, start,
+                      start_and_hear, stop)
 from rig import Cluster, drop
 from scenario import PATIENCE_S, eventually
 
@@ -144,6 +145,38 @@ def test_a_machine_that_was_silent_joins_when_it_boots() -> None:
     start(moved[0], moved[4])
     eventually(lambda: all_ready(*moved), "all five")
     assert is_sold(cluster, 3) and not old[4].is_ready()
+
+
+def test_every_later_run_tells_of_a_loss() -> None:
+    cluster, (old,) = selling(1)
+    old.stop()
+    copy = old.copy(site=2)
+    start_and_hear(copy)
+    assert "Sales after" in recover(cluster, "--accept-loss").stdout
+    again = recover(cluster).stdout
+    assert "gave up sales" in again and "already has a leader" in again, again
+    sell(cluster, 3)
+    new = copy.successor(site=3)
+    start_and_hear(new)
+    moved = recover(cluster, new.address).stdout
+    assert "gave up sales" in moved and "Nothing has been lost since" in moved, moved
+
+
+def test_files_that_have_missed_a_move() -> None:
+    cluster, (old,) = selling(1)
+    second = old.successor(site=2)
+    start_and_hear(second)
+    assert "upgrade finish" not in recover(cluster, second.address).stdout
+    sell(cluster, 3)
+    refused = recover(cluster, check=False, **old.as_a_stale_caller())
+    assert f"has moved to {second.address}" in refused.stderr, refused
+    stop(old, second)
+    second.lend("--name", second.address)
+    assert f"at {second.address}" in second.said()
+    third = second.successor(site=3)
+    start_and_hear(third)
+    assert "Nothing was lost" in recover(cluster, third.address).stdout
+    assert is_sold(cluster, 3)
 
 
 def test_bad_input_changes_nothing() -> None:

@@ -29,6 +29,7 @@ struct RecoverFlags {
   bool accept_loss = false;
   std::string lend;
   std::string marks;
+  std::string name;
   std::string listen;
 };
 
@@ -88,8 +89,8 @@ std::string what_it_waits_for(admin::Client& client, GroupId group) {
                                      : fmt::to_string(fmt::join(status->load.stalls, "; "));
 }
 
-// Returns once the group sells. Prints what it has settled, if that is news.
-void await_sales(const ClusterFlags& flags, GroupId group, bool has_lost) {
+// Returns once the group sells, with its record of its last loss.
+api::Settlement await_sales(const ClusterFlags& flags, GroupId group) {
   const client::Options options =
       client::load_options(flags.file, KeyKind::kOperator, flags.key_folder());
   client::Client client(options);
@@ -99,14 +100,8 @@ void await_sales(const ClusterFlags& flags, GroupId group, bool has_lost) {
     const client::Reply reply =
         client.call({api::group_scope(group), api::ReadGroup{.with_settlement = true}});
     if (reply.cause != client::Cause::kAnswered) continue;
-    const api::Settlement settlement = reply.as<api::GroupInfo>().settlement;
-    if (settlement.settled || settlement.generation == Generation{}) {
-      if (!has_lost && !waits) return;
-      for (const api::Finding& finding : settlement.findings) {
-        fmt::print("{}\n", api::describe(finding));
-      }
-      return;
-    }
+    api::Settlement settlement = reply.as<api::GroupInfo>().settlement;
+    if (settlement.settled || settlement.generation == Generation{}) return settlement;
     if (std::exchange(waits, true)) continue;
     fmt::print(stderr, "Settling with the other groups.\n");
     switch_the_others(admin, group);
@@ -115,6 +110,23 @@ void await_sales(const ClusterFlags& flags, GroupId group, bool has_lost) {
       fmt::format("group {} has been recovered, but does not sell yet: {}. It goes on settling by "
                   "itself. Run this again for its report",
                   group, what_it_waits_for(admin, group)));
+}
+
+// The group's own record tells of a loss, since the run that accepted it may have been cut short.
+void report(GroupId group, const recovery::Plan& plan, const recovery::Outcome& outcome,
+            const api::Settlement& last_loss) {
+  const bool has_lost = last_loss.generation != Generation{};
+  if (has_lost) {
+    fmt::print("Group {} gave up sales when generation {} was founded with --accept-loss.\n", group,
+               number(last_loss.generation));
+  }
+  for (const api::Finding& finding : last_loss.findings) fmt::print("{}\n", api::describe(finding));
+  if (!outcome.founded)
+    return fmt::print("Group {} already has a leader at those addresses.\n", group);
+  std::string verdict = has_lost ? "Nothing has been lost since then" : "Nothing was lost";
+  if (outcome.lost_after) verdict = recovery::describe_loss(plan, outcome.lost_after);
+  fmt::print("Group {} sells again, in generation {}. {}.\n", group, number(outcome.generation),
+             verdict);
 }
 
 // A bad address, or a file that cannot be written, must show before the group has changed.
@@ -152,13 +164,18 @@ void recover_group(const RecoverFlags& flags) {
   admin::Client client(file,
                        config::load_keys(flags.cluster.key_folder(), config::Holder::kOperator));
   RealRecovererPorts ports(client, group);
-  const recovery::Outcome outcome = recovery::recover(
-      {listed.names, planned.names, flags.old, flags.accept_loss, flags.from, file.groups.size()},
-      ports);
+  const recovery::Plan plan{.listed = listed.names,
+                            .names = planned.names,
+                            .others = flags.old,
+                            .accept_loss = flags.accept_loss,
+                            .from = flags.from,
+                            .groups = file.groups.size(),
+                            .in_place = flags.addresses.empty()};
+  const recovery::Outcome outcome = recovery::recover(plan, ports);
   if (planned != listed) {
     config::edit_cluster(flags.cluster.file,
                          [&](config::Cluster& now) { now.groups.at(group) = planned; });
-    fmt::print("{} has the new addresses. Give it to every host.\n", flags.cluster.file);
+    fmt::print("{} has the new addresses. Give it to every host now.\n", flags.cluster.file);
     warn_of_one_host(planned);
   }
   for (size_t place = 0; place < planned.names.size(); ++place) {
@@ -166,15 +183,16 @@ void recover_group(const RecoverFlags& flags) {
     fmt::print("Replica {} is not ready. It joins once `tessera serve` runs at {}.\n", place,
                planned.names[place]);
   }
-  if (outcome.generation != Generation{}) {
-    await_sales(flags.cluster, group, outcome.lost_after.has_value());
+  if (outcome.switched) {
+    fmt::print(
+        "Group {} now has format {}, and cannot go back to an older release. Run `tessera upgrade "
+        "finish`, since events move only between groups of one format.\n",
+        group, kGenerationsFormat);
   }
-  if (!outcome.founded)
-    return fmt::print("Group {} already has a leader at those addresses.\n", group);
-  fmt::print("Group {} sells again, in generation {}. {}\n", group, number(outcome.generation),
-             outcome.lost_after ? fmt::format("Sales after {} may be lost.",
-                                              recovery::describe_time(*outcome.lost_after))
-                                : "Nothing was lost.");
+  std::fflush(stdout);  // The settlement may wait for the operator to act on those lines.
+  report(
+      group, plan, outcome,
+      outcome.generation == Generation{} ? api::Settlement{} : await_sales(flags.cluster, group));
 }
 
 }  // namespace
@@ -187,6 +205,7 @@ void add_recover(CLI::App& app, const admin::Build& build) {
   CLI::Option* lend_flag = command.add_option(
       "--lend", flags->lend, "Only offer this stopped replica's data directory to a recovery");
   command.add_option("--marks", flags->marks, "With --lend: as for serve")->needs(lend_flag);
+  command.add_option("--name", flags->name, "With --lend: as for serve")->needs(lend_flag);
   command.add_option("--listen", flags->listen, "With --lend: as for serve")->needs(lend_flag);
   for (CLI::Option* option :
        {command.add_option("-g,--group", flags->group, "The group"),
@@ -208,7 +227,7 @@ void add_recover(CLI::App& app, const admin::Build& build) {
   }
   command.callback([flags, build] {
     if (flags->lend.empty()) return recover_group(*flags);
-    lend(flags->cluster, flags->lend, flags->marks, flags->listen, build);
+    lend(flags->cluster, flags->lend, flags->marks, flags->name, flags->listen, build);
   });
 }
 

@@ -101,7 +101,7 @@ void fit_to_memory(Settings& settings) {
 }  // namespace
 
 void lend(const ClusterFlags& cluster, const std::string& data, const std::string& marks,
-          const std::string& listen, const admin::Build& build) {
+          const std::string& name, const std::string& listen, const admin::Build& build) {
   storage::RealDisk disk;
   const std::optional<storage::Identity> identity =
       storage::read_any_identity(disk, os::plain(data));
@@ -122,6 +122,7 @@ void lend(const ClusterFlags& cluster, const std::string& data, const std::strin
                                           .replica = identity->owner.replica,
                                           .data = data,
                                           .marks = marks,
+                                          .name = name,
                                           .listen = listen,
                                           .http = "off"});
   options.build = build;

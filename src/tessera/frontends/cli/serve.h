@@ -5,8 +5,8 @@
 
 namespace tessera::cli {
 
-// `tessera recover --lend`. The texts are those of serve's flags, and the last two may be empty.
+// `tessera recover --lend`. The texts are those of serve's flags, and the last three may be empty.
 void lend(const ClusterFlags& cluster, const std::string& data, const std::string& marks,
-          const std::string& listen, const admin::Build& build);
+          const std::string& name, const std::string& listen, const admin::Build& build);
 
 }  // namespace tessera::cli

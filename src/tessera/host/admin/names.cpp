@@ -34,12 +34,19 @@ std::string describe_wait(GroupId group, ReplicaId replica, const replica::Repor
     return fmt::format("it waits for replica {}, in a move that only its own release can finish",
                        fmt::join(ids, " and "));
   }
+  const size_t places = report.membership.size();
+  const std::string remedy =
+      places < ids.size() + majority_of(places)
+          ? "too few are left for a majority, so use `tessera recover`"
+          : fmt::format(
+                "and this machine has only rebooted, run `tessera vouch --group {} "
+                "--replica {} --yes`. If it was restored, use `tessera recover`",
+                group, replica);
   return fmt::format(
       "it waits for replica {}: it cannot prove that its disk is its newest, as after a reboot, so "
       "it counts in no majority until it has heard most of the others. If they are gone for good, "
-      "and this machine has only rebooted, run `tessera vouch --group {} --replica {} --yes`. If "
-      "it was restored, use `tessera recover`",
-      fmt::join(ids, " or "), group, replica);
+      "{}",
+      fmt::join(ids, " or "), remedy);
 }
 
 std::vector<Figure> figures_of(const Status& status) {

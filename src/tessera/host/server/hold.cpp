@@ -17,7 +17,8 @@ namespace {
 constexpr Duration kHoldTurn = 100ms;
 constexpr const char* kFencedText =
     "it is fenced. If its group has no leader, run `tessera recover` again. If the group has moved "
-    "to other machines, this one can be wiped";
+    "to other machines, this one can be wiped. After --accept-loss, first save its orders with "
+    "`tessera dump-log`";
 
 std::optional<CheckpointMeta> checkpoint_despite_damage(const storage::Path& folder) {
   const storage::Path state = storage::state_folder_of(folder);
@@ -84,8 +85,9 @@ class Hold final : private recovery::HolderPorts {
         "Its best log reaches index {}{}", number(holding.log.last),
         holding.doubt.empty() ? "" : ". Its fence does not count, because " + holding.doubt);
     if (!how_.lent) return spdlog::warn("{}. {}", kFencedText, log);
-    fmt::print("Lending {} to `tessera recover`, as replica {} of group {}. {}.\n",
-               options_.data_folder.string(), options_.replica, options_.group, log);
+    fmt::print("Lending {} to `tessera recover`, as replica {} of group {} at {}. {}.\n",
+               options_.data_folder.string(), options_.replica, options_.group,
+               whereabouts_.name_of(options_.replica), log);
     std::fflush(stdout);
   }
 

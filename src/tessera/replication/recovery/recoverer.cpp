@@ -66,8 +66,9 @@ class Recoverer {
     survey();
     if (const std::optional<Generation> running = running_generation()) {
       ours_.generation = *running;
-      return {*running, founded_, lost_after_, await_ready({})};
+      return {*running, founded_, lost_after_, await_ready({}), switched_};
     }
+    if (plan_.in_place) require_present_names();
     draw_charter();
     require_consent(judge(), "Nothing has been changed");
     unused_.insert(ours_.generation);
@@ -79,9 +80,11 @@ class Recoverer {
     const Calls founders = fetch(builder);
     unused_.erase(ours_.generation);
     founded_ = true;
-    ports_.say("Starting the new generation");
+    // Said now, since the command may not live to see the group sell.
+    ports_.say("Starting the new generation" +
+               (lost_after_ ? ". " + describe_loss(plan_, lost_after_) : ""));
     const ReplicaSet absent = await_ready(founders);
-    return {ours_.generation, true, lost_after_, absent};
+    return {ours_.generation, true, lost_after_, absent, switched_};
   }
 
   void learn(const Charter& charter) {
@@ -166,6 +169,22 @@ class Recoverer {
         name, holder.groups, plan_.groups));
   }
 
+  // An old cluster file must not take the group back to machines that it has left.
+  void require_present_names() const {
+    const std::vector<std::string> logs = by_log(answers_);
+    if (logs.empty()) return;
+    const LogSummary& best = answers_.at(logs.front()).log;
+    std::vector<std::string> present;
+    for (const Seat& seat : hearsay(best.generation(), best.members, plan_.names).seats) {
+      present.push_back(seat.name);
+    }
+    if (present == plan_.names) return;
+    throw std::runtime_error(
+        fmt::format("the cluster file is out of date: the group has moved to {}. Use the present "
+                    "file, or list the places that the group is to have. Nothing has been changed",
+                    fmt::join(present, ",")));
+  }
+
   void draw_charter() {
     Charter charter =
         hearsay(generation_after(charters_.rbegin()->first, ports_.wall_clock(), ports_.draw()),
@@ -234,16 +253,14 @@ class Recoverer {
           verdict.gaps.front(), state));
     }
     if (verdict.gaps.empty() || plan_.accept_loss) return;
-    const std::string since =
-        verdict.logs.empty()
-            ? ""
-            : " after " + describe_time(answers_.at(verdict.logs.front()).log.last_time);
+    std::optional<UnixMs> kept;
+    if (!verdict.logs.empty()) kept = answers_.at(verdict.logs.front()).log.last_time;
     throw std::runtime_error(fmt::format(
-        "sales{} may be lost, and machines that are not fenced may go on selling. To rule that "
-        "out, {} of the {} places must be fenced:\n  {}\nStart those machines, with `tessera "
-        "serve` "
+        "it cannot rule out a loss. {}. Machines that are not fenced may go on selling. To rule "
+        "that out, {} of the {} places must be fenced:\n  {}\nStart those machines, with "
+        "`tessera serve` "
         "or `tessera recover --lend`. If they are gone for good, add --accept-loss. {}",
-        since, enough_fences(plan_.names.size()), plan_.names.size(),
+        describe_loss(plan_, kept), enough_fences(plan_.names.size()), plan_.names.size(),
         fmt::join(verdict.gaps, "\n  "), state));
   }
 
@@ -366,6 +383,7 @@ class Recoverer {
             !log.has_entries() && log.history.lineage.floor == log.generation();
         if (failure.empty()) {
           if (lossy || follows_loss) lost_after_ = log.last_time;
+          switched_ |= log.history.format < kGenerationsFormat;
           return builder;
         }
         TESSERA_MARK("builder failed");
@@ -428,6 +446,22 @@ class Recoverer {
     return calls;
   }
 
+  // A holder that restarts before it has founded never will. The others must have begun to run, or
+  // the next try would take them for silent.
+  [[nodiscard]] bool too_few_have_founded(const Calls& founders, const Answers& answers) const {
+    size_t founded = 0;
+    for (const auto& [name, call] : founders) {
+      const auto answer = answers.find(name);
+      if (answer == answers.end()) return false;
+      if (answer->second.phase != Phase::kStopped) {
+        ++founded;
+      } else if (answer->second.run == std::get<Found>(call.step).run) {
+        return false;
+      }
+    }
+    return !founders.empty() && founded < quorum();
+  }
+
   // Returns the places that are not ready. It waits for all that answer, while a quorum is ready.
   ReplicaSet await_ready(const Calls& founders) {
     Calls calls;
@@ -442,7 +476,9 @@ class Recoverer {
     Instant give_up_at = ports_.now() + 2 * kLongSilence;
     for (bool had_quorum = false;; ports_.pause(kPollGap)) {
       ReplicaSet ready = 0;
-      for (const auto& [name, holder] : ask(calls)) {
+      const Answers answers = ask(calls);
+      if (too_few_have_founded(founders, answers)) throw Setback("new places have restarted");
+      for (const auto& [name, holder] : answers) {
         if (holder.phase == Phase::kReady && holder.lineage.generation == ours_.generation)
           ready |= only(holder.place);
       }
@@ -463,6 +499,7 @@ class Recoverer {
   Answers answers_;
   Charter ours_;
   bool founded_ = false;
+  bool switched_ = false;
   std::optional<UnixMs> lost_after_;
 };
 
@@ -470,8 +507,16 @@ class Recoverer {
 
 Outcome recover(const Plan& plan, RecovererPorts& ports) { return Recoverer(plan, ports).run(); }
 
-std::string describe_time(UnixMs time) {
-  return fmt::format("{:%F %T} UTC", fmt::gmtime(static_cast<time_t>(time / 1000)));
+std::string describe_loss(const Plan& plan, std::optional<UnixMs> kept) {
+  // Another history may have parted from this one long before its end.
+  if (!plan.from.empty()) {
+    return fmt::format("All sales that the history of {} lacks are lost", plan.from);
+  }
+  if (!kept) return "Sales may be lost";
+  return fmt::format(
+      "Sales after {:%F %T} UTC may be lost, and so may all sales of events that have moved to the "
+      "group since",
+      fmt::gmtime(static_cast<time_t>(*kept / 1000)));
 }
 
 }  // namespace tessera::recovery

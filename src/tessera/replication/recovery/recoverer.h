@@ -26,6 +26,8 @@ struct Plan {
   bool accept_loss = false;
   std::string from;   // The machine whose history is to stand, if there are two.
   size_t groups = 0;  // How many the operator's cluster file lists.
+  // The operator has given no addresses, and so does not mean the group to move.
+  bool in_place = false;
 };
 
 struct Outcome {
@@ -34,13 +36,15 @@ struct Outcome {
   // The log time of the last entry that was kept, if later ones may be lost.
   std::optional<UnixMs> lost_after;
   ReplicaSet absent = 0;  // The places that are not ready.
+  bool switched = false;  // The group had an older format.
 };
 
 // Returns once a quorum is ready at the new names. Throws std::runtime_error, with a text for the
 // operator. It may be cut short anywhere, and repeated.
 Outcome recover(const Plan& plan, RecovererPorts& ports);
 
-// As "2027-01-10 10:23:45 UTC".
-std::string describe_time(UnixMs time);
+// What the operator gives up, as a sentence without its full stop. `kept` is the time of the last
+// entry that stays, if that is known.
+std::string describe_loss(const Plan& plan, std::optional<UnixMs> kept);
 
 }  // namespace tessera::recovery

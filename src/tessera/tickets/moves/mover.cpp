@@ -239,10 +239,10 @@ std::vector<std::string> Mover::stalls() const {
     const std::optional<GroupId> silent = settler_->silent();
     if (!silent || settler_->began() > now_ - kStalledAfter)
       return {"its group was recovered with a loss, and sells once it has settled"};
-    return {
-        fmt::format("its group was recovered with a loss, and sells nothing until group {} "
-                    "answers, in format {}",
-                    *silent, api::kSettlementFormat)};
+    return {fmt::format(
+        "its group was recovered with a loss, and sells nothing until group {} "
+        "answers, in format {}. If that group runs, give this one's hosts the present cluster file",
+        *silent, api::kSettlementFormat)};
   }
   // One sentence for each target, since a status must fit its datagram.
   std::map<GroupId, std::pair<api::EventId, size_t>> first_and_count;
