@@ -128,14 +128,18 @@ TEST_F(Firewalls, ACopyThatCannotHearTheGroupGetsNoVote) {
 TEST_F(Firewalls, RecoverBringsBackAGroupWhoseMarksAreAllLost) {
   start();
   buy_the_seats();
-  finish();  // The load's model does not know that numbers leap when a loss is accepted.
-  power_cut(all);
-  std::filesystem::remove_all(setup.folder / "marks");
-  restart({c, d, e});
-  expect_refusal_on_e({"recover", "-g0"}, "--accept-loss");
-  const Ran recovered = run_on(machine(e), {"recover", "-g0", "--accept-loss"});
-  EXPECT_EQ(recovered.code, 0) << recovered.output;
-  await_leader_among({c, d, e});
+  finish();  // This load is checked in full, and the next in all that its model can judge.
+  numbers_leap = true;
+  load = std::make_unique<faults::Load>(cluster->config(), cluster->keys(), traffic);
+  without_a_majority([&] {
+    power_cut(all);
+    std::filesystem::remove_all(setup.folder / "marks");
+    restart({c, d, e});
+    expect_refusal_on_e({"recover", "-g0"}, "--accept-loss");
+    const Ran recovered = run_on(machine(e), {"recover", "-g0", "--accept-loss"});
+    EXPECT_EQ(recovered.code, 0) << recovered.output;
+    await_leader_among({c, d, e});
+  });
   for (const ReplicaId id : {a, b}) cluster->start({0, id});
   await_ready(all);
   expect_the_seats_sold();
