@@ -203,6 +203,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | Bug | In |
 |---|---|
 | After a call-off, two groups sold one event | [call-off-lets-two-groups-sell-one-event](bugs/call-off-lets-two-groups-sell-one-event.md) |
+| `recover` sold a seat twice in four ways | [recover-trusted-files-and-silence](bugs/recover-trusted-files-and-silence.md) |
 | A date's stored refusals were lost | [a-dates-refusals-were-lost](bugs/a-dates-refusals-were-lost.md) |
 | Archiving named no consumers of the feed | [archiving-without-consumers](bugs/archiving-without-consumers.md) |
 | Two releases stored a series' refusal under different keys | [series-filed-by-name-before-the-switch](bugs/series-filed-by-name-before-the-switch.md) |

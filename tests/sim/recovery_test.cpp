@@ -230,6 +230,19 @@ TEST_F(Recover, AGenerationThatOnlyOtherGroupsKnowIsNotOverwritten) {
   EXPECT_THAT(site.recover({old, third}).refusal, HasSubstr("does not continue it"));
 }
 
+TEST_F(Recover, NorIsItWhileThoseGroupsAreSilent) {
+  site.has_other_groups = true;
+  cut_power({1, 2, 3, 4});
+  site.start(next);
+  site.expect_sales(next, expect_recovery({old, next, {}, true}, false));
+  cut_power({0, 10, 11, 12, 13, 14});
+  site.others_are_silent = true;
+  for (const Ip ip : {1, 2, 3, 4}) site.host(ip).lend();
+  site.start(third);
+  EXPECT_THAT(site.recover({old, third}).refusal, HasSubstr("no other group"));
+  site.expect_sales(third, expect_recovery({old, third, {}, true}, false));
+}
+
 TEST_F(Recover, GenerationsThatDoNotDescendFromEachOtherBothStopOnceTheyMeet) {
   cut_power({1, 2, 3, 4});
   site.start(next);

@@ -1,5 +1,6 @@
 // Groups that are recovered with a loss: scripts, seeds, and proof that those catch a broken
 // settlement.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -477,6 +478,49 @@ TEST_F(NewcomerSettlements, AWriteOffThatWasLostIsMadeAgain) {
 TEST_F(NewcomerSettlements, AGroupThatNeverStartedHoldsNoOtherUp) {
   faults_.black_out(3);
   EXPECT_EQ(recover(cluster_.save(1)), Findings());
+}
+
+// Group 0 is left with a state from before group 3 joined, and its hosts' cluster files are as old.
+class ForgottenGroupSettlements : public Settlements {
+ protected:
+  ForgottenGroupSettlements() {
+    movers_.hold_back(
+        [](const moves::Step& step) {
+          const auto* enlist = std::get_if<moves::Enlist>(&step);
+          const auto* homes = std::get_if<moves::NoteHomes>(&step);  // It brings the group's names.
+          return (enlist != nullptr && enlist->group == 3) ||
+                 (homes != nullptr && homes->group == 3);
+        },
+        10ms);
+    event_ = create_in(0);
+    remains_ = cluster_.save(0);
+    movers_.hold_back({});
+    cluster_.run_until("its enrolment", kPatience, [&] { return cluster_.group(3).enrolled; });
+    move(event_, 3);
+    buy(event_, 0);
+    movers_.shorten_file(0, 3);
+    faults_.black_out(0);
+  }
+
+  api::EventId event_ = 0;
+  Cluster::Remains remains_;
+};
+
+TEST_F(ForgottenGroupSettlements, TheOperatorsFileBindsEverySettler) {
+  cluster_.recover(remains_, kCount);
+  cluster_.run_for(5s);
+  EXPECT_FALSE(settlement_of(0).settled);
+  movers_.shorten_file(0, kCount);
+  faults_.crash_leader(0);
+  EXPECT_EQ(await_settlement(0), (Findings{{event_, Fate::kMovedOn, 3}}));
+  EXPECT_TRUE(is_sold(event_, 0));
+}
+
+// It should have one seller.
+TEST_F(ForgottenGroupSettlements, KnownIssue87AnEventHasTwoSellersIfThatFileIsAsOld) {
+  cluster_.recover(remains_, 3);
+  EXPECT_THAT([&] { cluster_.run_for(5s); },
+              testing::ThrowsMessage<Violation>(testing::HasSubstr("one seller")));
 }
 
 TEST_F(Settlements, ALossEndsTheLeaseOfABackup) {

@@ -2,6 +2,7 @@
 #include "tessera/host/storage/examine.h"
 
 #include "host/storage/rig.h"
+#include "tessera/host/storage/directory_parts.h"
 
 namespace tessera::storage {
 namespace {
@@ -45,6 +46,15 @@ TEST(Examine, ReadsACopyWholeAndDoubtsIt) {
     EXPECT_NE(rig.doubt().find(with_its_mark ? "is a copy" : "is missing"), std::string::npos);
     EXPECT_EQ(rig.recovered, rig.records);
   }
+}
+
+TEST(Examine, DoubtsAMarkWhileItHasAHardLink) {
+  Stopped rig;
+  rig.disk.link(mark_in_use(rig.disk, rig.options()), "/linked.mark");
+  EXPECT_NE(rig.doubt().find("hard link"), std::string::npos);
+  EXPECT_EQ(rig.recovered, rig.records);
+  rig.disk.remove("/linked.mark");
+  EXPECT_EQ(rig.doubt(), "");
 }
 
 TEST(Examine, ReadsAnOldCopyAsFarAsItGoesAndDoubtsIt) {

@@ -75,7 +75,7 @@ Cluster::Remains Cluster::save(GroupId id) {
   return remains;
 }
 
-void Cluster::recover(const Remains& remains) {
+void Cluster::recover(const Remains& remains, std::optional<GroupId> listed) {
   const GroupId id = remains.of->id;
   const Group& old = group(id);
   Group& next = generations_.emplace_back(*this, id, old.addresses.size(),
@@ -90,7 +90,7 @@ void Cluster::recover(const Remains& remains) {
                    number(old.applied));
   meta.membership = founding_membership(next.addresses.size());
   service::TicketService built(state, id, bytes_of(Tickets::kSecret));
-  built.note_loss(next.generation, meta.index, true_time(now()));
+  built.note_loss(next.generation, meta.index, true_time(now()), listed.value_or(size()));
   built.freeze(encode_meta(meta))();
   next.applied = meta.index;
   next.oracle.begin_after(remains.of->oracle, meta.index);

@@ -71,7 +71,8 @@ class Cluster {
   Remains save(GroupId id);
   // What `tessera recover --accept-loss` does, if that state is all that it finds. It fences
   // nothing: the old machines go on as they are, and only their sales no longer count.
-  void recover(const Remains& remains);
+  // The operator's cluster file has the first `listed` groups, or else all.
+  void recover(const Remains& remains, std::optional<GroupId> listed = {});
   void watch_states(Watcher watcher) { watcher_ = std::move(watcher); }
 
   // The newest generation, and the one that was the newest at that time.

@@ -101,7 +101,10 @@ class Site::Ports final : public recovery::RecovererPorts {
     return *answers;
   }
 
-  recovery::Charter ask_other_groups() override { return site_.known_to_others; }
+  bool are_other_groups_silent() override { return site_.others_are_silent; }
+  recovery::Charter ask_other_groups() override {
+    return site_.others_are_silent ? recovery::Charter{} : site_.known_to_others;
+  }
 
  private:
   Site& site_;

@@ -76,6 +76,7 @@ class Site {
   // The other groups hear of each generation that has a leader, and tell operators and replicas.
   bool has_other_groups = false;
   recovery::Charter known_to_others;
+  bool others_are_silent = false;  // Towards operators.
   double call_loss = 0;
   double late_fences = 0;  // The share of PutFences that come again, much later.
 

@@ -165,4 +165,41 @@ def test_an_event_that_went_to_a_group_which_the_file_lacks_has_one_seller():
     promise_one_seller(cluster, web, old)
 
 
+def test_a_file_that_lacks_a_group_which_has_called_is_refused() -> None:
+    cluster, old = with_gala_in_group_0(groups=1)
+    cluster("add-group", "127.1.1.1:10100")
+    cluster.start(1, 0)
+    stop(*old[1:])
+    stale = old[0].as_a_stale_caller()
+
+    def is_refused(*flags: str) -> bool:
+        return "knows of group 1" in recover(cluster, *flags, check=False, **stale).stderr
+
+    eventually(is_refused, "the word of the replica")
+    old[0].stop()
+    old[0].lend()
+    eventually(is_refused, "the word of the lender")
+    promise(is_refused("--accept-loss"), "the flag overrides it")
+
+
+def test_no_loss_is_promised_until_another_group_runs_or_lends() -> None:
+    cluster, old = with_gala_in_group_0()
+    sell(cluster)
+    stop(*old)
+    cluster.stop(*((1, replica) for replica in range(3)))
+    new = [machine.successor(site=2) for machine in old]
+    for machine in old:
+        machine.lend()
+    start_and_hear(*new)
+    refused = recover(cluster, places_of(new), check=False)
+    promise(refused.returncode == 1 and "no other group" in refused.stderr, refused)
+    for replica in range(2):
+        cluster.spawn(f"lender-{replica}", "recover", "-c", cluster.file, "--lend",
+                      cluster.data(1, replica))
+        log = cluster.folder / f"lender-{replica}.out"
+        eventually(lambda: "Lending" in log.read_text(), "a lender")
+    promise("Nothing was lost" in recover(cluster, places_of(new)).stdout, "it reports a loss")
+    promise_the_sale(cluster)
+
+
 scenario.main()

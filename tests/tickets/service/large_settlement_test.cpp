@@ -34,7 +34,7 @@ class LargeSettlement : public testing::Test, private AnswerSink, protected move
   // Returns how many steps it took.
   size_t lose_and_settle(GroupId group) {
     moves::Custody& custody = groups_[group].custody();
-    custody.note_loss(Generation{1}, last_.at(group), time_);
+    custody.note_loss(Generation{1}, last_.at(group), time_, 2);
     moves::Settler settler(group, *this);
     size_t steps = 0;
     for (settler.poll(custody.agenda(), {}); !answers_.empty(); answers_.pop_front(), ++steps)

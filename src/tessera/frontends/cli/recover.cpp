@@ -55,6 +55,20 @@ class RealRecovererPorts final : public recovery::RecovererPorts {
     return answers;
   }
 
+  bool are_other_groups_silent() override {
+    bool has_others = false;
+    for (size_t other = 0; other < client_.cluster().groups.size(); ++other) {
+      if (other == group_ || client_.cluster().groups[other].retired) continue;
+      has_others = true;
+      const auto answers = client_.call_all(client_.targets(other), recovery::Call{});
+      const size_t with_files = std::ranges::count_if(answers, [](const auto& answer) {
+        return answer.value && answer.value->log.last > Index{};
+      });
+      if (with_files >= majority_of(answers.size())) return false;
+    }
+    return has_others;
+  }
+
   recovery::Charter ask_other_groups() override {
     const std::optional<Whereabouts> heard = client_.ask_around(group_);
     if (!heard) return {};

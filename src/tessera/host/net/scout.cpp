@@ -15,6 +15,8 @@ Scout::Scout(Atlas& atlas, Gazetteer& gazetteer, Endpoint& endpoint, KeyKind rol
 void Scout::ask(GroupId group, std::span<const std::string> names) {
   wire::MembersAsk question;
   question.known.emplace();
+  // Even a group that has never moved names itself, for a machine whose cluster file lacks it.
+  if (own_) question.own = Whereabouts{.group = *own_};
   for (Whereabouts& heard : gazetteer_.all()) {
     question.known->push_back(heard.version());
     if (heard.group == own_) question.own = std::move(heard);
@@ -70,6 +72,13 @@ bool Scout::hear(const Datagram& reply) {
     if (Whereabouts heard; reader.get(heard)) gazetteer_.learn(heard);
   }
   return feedback.leader != kNoReplica;
+}
+
+std::optional<GroupId> group_of_scout(const Datagram& datagram) {
+  if (datagram.key != KeyKind::kOperator) return std::nullopt;
+  const auto message = decode<wire::ToReplica>(datagram.message);
+  const auto* ask = message ? std::get_if<wire::MembersAsk>(&*message) : nullptr;
+  return ask != nullptr && ask->own ? std::optional(ask->own->group) : std::nullopt;
 }
 
 std::vector<Bytes> answers_to_scout(const Datagram& datagram, ReplicaId from,

@@ -46,4 +46,7 @@ class Scout {
 std::vector<Bytes> answers_to_scout(const Datagram& datagram, ReplicaId from,
                                     const Gazetteer& gazetteer);
 
+// The group of the replica whose scout has sent this, if one has.
+std::optional<GroupId> group_of_scout(const Datagram& datagram);
+
 }  // namespace tessera::net

@@ -137,7 +137,8 @@ void FoundingState::build_on(const std::shared_ptr<state::Backend>& backend,
   const CheckpointMeta end =
       recovery::replay(service, meta ? meta_or_rejoin(*meta) : CheckpointMeta{}, directory_.tail(),
                        fetched ? *fetched : directory_.tail(), build);
-  if (build.lossy) service.note_loss(build.lineage.generation, end.index, net::wall_clock());
+  if (build.lossy)
+    service.note_loss(build.lineage.generation, end.index, net::wall_clock(), build.groups);
   service.freeze(encode_meta(recovery::founding_meta(end, build)))();
 }
 

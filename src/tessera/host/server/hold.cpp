@@ -98,6 +98,7 @@ class Hold final : private recovery::HolderPorts {
     } else if (datagram.key == KeyKind::kSale || datagram.key == KeyKind::kOperator) {
       const KeyKind key =
           wire::Origin{datagram.from, datagram.key == KeyKind::kOperator}.reply_key();
+      if (const auto group = net::group_of_scout(datagram)) whereabouts_.note_group(*group);
       for (const Bytes& answer :
            net::answers_to_scout(datagram, options_.replica, *whereabouts_.gazetteer())) {
         link_.send({&datagram.from, 1}, key, answer, {});
@@ -112,6 +113,7 @@ class Hold final : private recovery::HolderPorts {
     if (const auto* call = std::get_if<recovery::Call>(&request)) {
       recovery::Holding holding = holder_.on_call(*call);
       holding.groups = whereabouts_.groups().size();
+      holding.groups_known = whereabouts_.groups_known();
       respond({encode(holding)});
     } else if (const auto* where = std::get_if<admin::GetWhereabouts>(&request)) {
       respond({encode(whereabouts_.gazetteer()->of(where->group))});

@@ -248,6 +248,7 @@ void OperatorHandler::handle(const recovery::Call& call,
       recovery::holding_of(replica_, host_.options.replica, directory.incarnation(),
                            directory.lineage(), host_.whereabouts);
   holding.groups = host_.whereabouts.groups().size();
+  holding.groups_known = host_.whereabouts.groups_known();
   holding.has_set_aside = set_aside_.status() != admin::SetAside::kNone;
   respond({.value = std::move(holding)});
 }

@@ -54,7 +54,19 @@ void Whereabouts::watch(const std::stop_token& stop) {
   }
 }
 
+void Whereabouts::note_group(GroupId group) {
+  const std::lock_guard lock(mutex_);
+  highest_caller_ = std::max(highest_caller_, group);
+}
+
+size_t Whereabouts::groups_known() const {
+  const size_t listed = groups().size();
+  const std::lock_guard lock(mutex_);
+  return std::max(listed, size_t{highest_caller_} + 1);
+}
+
 void Whereabouts::learn(const tessera::Whereabouts& told) {
+  note_group(told.group);
   const std::lock_guard lock(mutex_);
   tessera::Whereabouts& held = told_.try_emplace(told.group, told).first->second;
   if (held.version() < told.version()) held = told;

@@ -27,6 +27,10 @@ class Whereabouts final : public Directory {
   Address resolve(const std::string& name) override { return atlas_.resolve(name); }
   std::vector<tessera::Whereabouts> whereabouts() override { return gazetteer_->all(); }
   void learn(const tessera::Whereabouts& told) override;
+  // A replica of that group has called.
+  void note_group(GroupId group);
+  // As many as its cluster file lists, or more if a later group has called.
+  [[nodiscard]] size_t groups_known() const;
   // What its replica has applied. One that hears no leader may have been replaced, so it asks its
   // own group too, and can then tell clients where that has gone.
   void publish(const CheckpointMeta& history, bool led);
@@ -73,6 +77,7 @@ class Whereabouts final : public Directory {
       mutex_;  // Of `told_`, and of `name_` and `binding_`, which only the watcher changes.
   // For the watcher to learn, since that writes a file.
   std::map<GroupId, tessera::Whereabouts> told_;
+  GroupId highest_caller_ = 0;  // Under the mutex too.
   std::optional<Binding> binding_;
   Instant report_at_{};
   std::jthread watcher_;

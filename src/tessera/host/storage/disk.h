@@ -86,6 +86,8 @@ class Disk {
   virtual bool exists(const Path& path) = 0;
   // Empty if there is no such file.
   virtual std::optional<os::FileStamp> stamp(const Path& file) = 0;
+  // How many names the file has, which must exist.
+  virtual size_t count_links(const Path& file) = 0;
   // Names, sorted.
   virtual std::vector<std::string> list(const Path& folder) = 0;
   // The parent must exist, and the folder may. Only its owner can enter a new one.

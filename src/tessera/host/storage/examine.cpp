@@ -47,6 +47,9 @@ Examined examine(Disk& disk, const DirectoryOptions& options, const StoredLog& s
       return sign;
     if (!mark) return fmt::format("the mark {} is missing or damaged", file.string());
     if (mark->is_copy()) return fmt::format("the mark {} is a copy", file.string());
+    // A fence is a new file, which the folder with the other name would not get.
+    if (disk.count_links(file) > 1)
+      return fmt::format("the mark {} has a hard link elsewhere", file.string());
     if (auto misfit = mark->find_misfit(marked); !misfit.empty()) return misfit;
     return read_reason(disk, stored.folder / kLack, Magic::kLack).value_or("");
   };

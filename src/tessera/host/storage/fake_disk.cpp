@@ -203,6 +203,14 @@ std::optional<os::FileStamp> FakeDisk::stamp(const Path& file) {
   return exists(file) ? std::optional(os::FileStamp{}) : std::nullopt;
 }
 
+void FakeDisk::link(const Path& file, const Path& name) {
+  change_names({Change::Kind::kAdd, name, {}, contents_of(file)});
+}
+
+size_t FakeDisk::count_links(const Path& file) {
+  return std::ranges::count(names_, contents_of(file), &Names::value_type::second);
+}
+
 std::vector<std::string> FakeDisk::list(const Path& folder) {
   if (!exists(folder)) throw DiskError("no such folder: " + folder.string());
   std::vector<std::string> names;

@@ -41,6 +41,8 @@ class FakeDisk final : public Disk {
   [[nodiscard]] Image copy(const Path& folder) const;
   // Durably replaces the folder with an earlier copy of it. An empty image wipes it.
   void restore(const Path& folder, const Image& image);
+  // Gives the file another name, as `ln` does.
+  void link(const Path& file, const Path& name);
   [[nodiscard]] uint64_t bytes_under(const Path& folder) const;
 
   [[nodiscard]] size_t block_bytes() const override { return block_bytes_; }
@@ -50,6 +52,7 @@ class FakeDisk final : public Disk {
   bool exists(const Path& path) override;
   // Nobody else writes its files, so this says only whether it is there.
   std::optional<os::FileStamp> stamp(const Path& file) override;
+  size_t count_links(const Path& file) override;
   std::vector<std::string> list(const Path& folder) override;
   void make_folder(const Path& folder) override;
   void rename(const Path& from, const Path& to) override;

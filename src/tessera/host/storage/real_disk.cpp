@@ -214,6 +214,13 @@ std::optional<os::FileStamp> RealDisk::stamp(const Path& file) {
   }
 }
 
+size_t RealDisk::count_links(const Path& file) {
+  std::error_code error;
+  const size_t links = fs::hard_link_count(file, error);
+  if (error) fail("examine", file, error);
+  return links;
+}
+
 std::vector<std::string> RealDisk::list(const Path& folder) {
   std::vector<std::string> names;
   std::error_code error;

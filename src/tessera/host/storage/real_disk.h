@@ -34,6 +34,7 @@ class RealDisk final : public Disk {
   std::unique_ptr<Lock> lock(const Path& path) override;
   bool exists(const Path& path) override;
   std::optional<os::FileStamp> stamp(const Path& file) override;
+  size_t count_links(const Path& file) override;
   std::vector<std::string> list(const Path& folder) override;
   void make_folder(const Path& folder) override;
   void rename(const Path& from, const Path& to) override;

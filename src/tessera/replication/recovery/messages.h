@@ -89,6 +89,7 @@ struct Holding {
   Work work = Work::kNone;
   std::string failure;
   size_t groups = SIZE_MAX;  // How many its cluster file lists, if it says. Any phase may.
+  size_t groups_known = 0;   // The same, or more if a later group has called it.
 
   [[nodiscard]] bool is_fenced_for(Generation generation) const {
     return !charters.empty() && charters.back().generation == generation;
@@ -122,6 +123,7 @@ struct Build {
   std::string log_from;  // Empty for its own.
   Index last{};          // Where that log ends.
   Chain last_chain;
+  GroupId groups = 0;  // After a loss, the group settles with at least so many.
 };
 
 // Copies that checkpoint from its builder.

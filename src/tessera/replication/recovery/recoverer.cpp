@@ -40,6 +40,7 @@ class Recoverer {
   }
 
   Outcome run() {
+    others_are_silent_ = ports_.are_other_groups_silent();
     learn(ports_.ask_other_groups());
     for (int tries = 1;; ++tries) {
       try {
@@ -69,6 +70,7 @@ class Recoverer {
       return {*running, founded_, lost_after_, await_ready({}), switched_};
     }
     if (plan_.in_place) require_present_names();
+    require_all_known_groups();
     draw_charter();
     require_consent(judge(), "Nothing has been changed");
     unused_.insert(ours_.generation);
@@ -160,8 +162,20 @@ class Recoverer {
         });
   }
 
-  // After a loss, the new leader settles with the groups that its own file lists. One that was
-  // added in the lost part may sell an event which this group would then sell too.
+  // A group that was added in the lost part may sell an event which this one would then sell too.
+  // So the settlement waits for all that the operator's file lists, and no machine may know of
+  // more.
+  void require_all_known_groups() const {
+    for (const auto& [name, holder] : answers_) {
+      if (holder.groups_known <= plan_.groups) continue;
+      throw std::runtime_error(fmt::format(
+          "{} knows of group {}, which your cluster file lacks. Use the present file. Nothing has "
+          "been changed",
+          name, holder.groups_known - 1));
+    }
+  }
+
+  // A leader whose file lacks a group could not reach it.
   void require_every_group(const std::string& name, const Holding& holder) const {
     if (!plan_.accept_loss || holder.groups >= plan_.groups) return;
     throw std::runtime_error(fmt::format(
@@ -229,6 +243,11 @@ class Recoverer {
       return known.first == ours_.generation || unused_.contains(known.first);
     });
     verdict.gaps = find_gaps(answers_, best.log, others);
+    if (others_are_silent_) {
+      verdict.gaps.emplace_back(
+          "no other group has a majority that runs or lends its files, and only they would know if "
+          "an earlier recovery has left these machines out");
+    }
     for (const std::string& name : all) {
       const Holding& other = answers_.at(name);
       const bool have_split = best.diverged && !lies_along(other.log, best.log);
@@ -366,7 +385,8 @@ class Recoverer {
                   lossy,
                   {},
                   log.last,
-                  log.history.chain};
+                  log.history.chain,
+                  static_cast<GroupId>(plan_.groups)};
       std::vector<std::string> builders = verdict.logs;
       std::stable_partition(builders.begin(), builders.end(),
                             [&](const auto& name) { return name == source; });
@@ -498,6 +518,7 @@ class Recoverer {
   std::set<Generation> unused_;  // Those that it has drawn itself, and told nobody to found.
   Answers answers_;
   Charter ours_;
+  bool others_are_silent_ = false;
   bool founded_ = false;
   bool switched_ = false;
   std::optional<UnixMs> lost_after_;

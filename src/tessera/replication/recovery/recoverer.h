@@ -15,6 +15,8 @@ class RecovererPorts : public OperatorPorts {
 
   // Makes the calls at once, and answers in their order. It waits about a second for silent ones.
   virtual std::vector<std::optional<Holding>> ask(const std::vector<Addressed>& calls) = 0;
+  // Whether there are other groups, and in none a majority answers that has the group's files.
+  virtual bool are_other_groups_silent() = 0;
   // The newest generation of this group that the other groups know of, and its names.
   virtual Charter ask_other_groups() = 0;
 };

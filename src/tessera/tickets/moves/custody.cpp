@@ -378,9 +378,11 @@ uint64_t Custody::note_restore() {
   return break_with_the_past();
 }
 
-void Custody::note_loss(Generation generation, Index last, UnixMs clock) {
+void Custody::note_loss(Generation generation, Index last, UnixMs clock, GroupId groups) {
   tenants::Group& group = holdings_.group;
-  const inventory::Catalogue& catalogue = holdings_.catalogue;
+  inventory::Catalogue& catalogue = holdings_.catalogue;
+  // Every settler asks group 0 for this count, whatever its own cluster file lists.
+  if (group_ == api::kHeir) catalogue.note_count(groups);
   const uint64_t lead = group.position_lead() / position_of(Index{1}, 0) + break_with_the_past();
   // Those of a settlement that this loss has cut short still hold.
   if (!group.is_unsettled()) holdings_.losses.forget_findings();

@@ -127,7 +127,8 @@ class Custody {
   uint64_t note_restore();
   // The state, as of the entry `last`, is what is left of a group whose later entries may be lost.
   // The group is unsettled, and goes on as `generation`. `clock` is as in Group::note_restore.
-  void note_loss(Generation generation, Index last, UnixMs clock);
+  // The cluster has at least `groups` groups, of which the state may have forgotten some.
+  void note_loss(Generation generation, Index last, UnixMs clock, GroupId groups);
   // Whether a backup that needs this group is under way.
   [[nodiscard]] bool has_backup() const {
     return holdings_.standing.keeps_departed(holdings_.group.time());

@@ -171,8 +171,8 @@ uint64_t TicketService::note_restore(UnixMs clock, uint64_t newest_event) {
   return own_lead + parts_->custody.note_restore();
 }
 
-void TicketService::note_loss(Generation generation, Index last, UnixMs clock) {
-  parts_->custody.note_loss(generation, last, clock);
+void TicketService::note_loss(Generation generation, Index last, UnixMs clock, GroupId groups) {
+  parts_->custody.note_loss(generation, last, clock, groups);
 }
 
 uint64_t TicketService::newest_event() const { return parts_->group.catalogue().newest(); }

@@ -59,7 +59,7 @@ class TicketService final : public Service {
 
   // As in tenants::Group and moves::Custody. A checkpoint must follow.
   uint64_t note_restore(UnixMs clock, uint64_t newest_event);
-  void note_loss(Generation generation, Index last, UnixMs clock);
+  void note_loss(Generation generation, Index last, UnixMs clock, GroupId groups);
   [[nodiscard]] uint64_t newest_event() const;
   [[nodiscard]] bool gap_takes_lost_cursor() const;
 
