@@ -48,6 +48,16 @@ Rejected: halting all moves during a settlement. The reading would be a snapshot
 In their final form 800 seeds were run, and all pass. That is far short of the 20,000 that were wanted: each takes about 0.6 s. The forms before it ran about 7,000 more, most of them the same numbers, and found the faults above and the limits below.
 The seeds notice a missing leap in about one of two, missing rulings within the first few, and a missing bar in about one of twelve. The last took an operator who gives the old machines orders: before that, a hundred seeds missed it.
 
+## Two failures, traced afterwards
+
+- **"The settlements takes over 40000 ms"** in seed 35, on c5228882 with other timings, looked like a stuck settlement. It was the caller that waited for ever, above, and those builds lacked its mend, 3db50193.
+  All groups had settled, but the story waits for open calls under the same name. These were for an event that had moved from group 3 to group 0, after which both lost it.
+  With only that mend added, the same build passes. A script now plays this case too, and fails without the mend.
+- **Groups of one ended without a leader** because the fault "wipe" emptied their only replica, and no operator came to recover it. The replica was right to wait.
+  Of 33 seeds with only such groups 20 failed, each after a wipe. The fault now spares a group of one, whose lost disk the story's own losses already play. `--losses --replicas 1` runs them, and 30 are a test.
+
+Fresh seeds then found known issue 88, below: 100239 and 103481. The story does not excuse it, so about one seed in 2,500 fails with "the catalogue's news".
+
 ## Cost
 
 With 100,000 events in one group and no move, a settlement takes 22 steps and 0.85 s of processor time, for both groups and the settler together, in a build with `-O1`. That includes the leap of every event.
@@ -57,6 +67,8 @@ If group 0 has lost all 100,000 listings, it takes 216 steps and 0.66 s.
 
 - Known issue 76 is not of this kind. Dates have 16 bits and series 31, which no leap fits. Only a limit on how fast they are created would end it.
 - Known issue 85: a date's number does not tell its age, so no group can refuse its late creation.
+- Known issue 88: a group keeps one `Loss` for group 0, so a second loss replaces the IDs that the first skipped, and a creation that has waited through both is taken.
+  One wider range would refuse the reservations made between the two. The mend is a list of ranges, which `note_loss` carries on from the recovered state. That changes what is stored and sent.
 - A group that is added after the settlement has no bar, so unfenced machines with a majority could move an event to it.
 - A settler that has not heard of another group's recovery can take that group's old majority for it, if no third group remembers the bar. The two new generations then never settle with each other.
   6 of 2,000 seeds drew that, all with two groups, and left callers without an answer or the catalogue wrong. Nothing in a settlement can see it, so it is part of known issue 15.

@@ -240,6 +240,17 @@ TEST_F(Settlements, ACallerThatRemembersAMoveWhichNoGroupDoesStillGetsAnswers) {
   EXPECT_EQ(ask(event, api::ReadSeatMap{}), api::Result{Status::kUnknownEvent});
 }
 
+// The caller asks group 0, which sends it back to the birthplace with a lower epoch.
+TEST_F(Settlements, ACallerThatRemembersALostMoveToGroup0StillGetsAnswers) {
+  create_in(3, "play");
+  const std::array remains = {cluster_.save(0), cluster_.save(3)};
+  const api::EventId event = create_in(3);
+  move(event, 0);
+  buy(event, 0);
+  for (const Cluster::Remains& left : remains) lose(left);
+  EXPECT_EQ(ask(event, api::HoldSeats{1, {{1, 1}}}), api::Result{Status::kUnknownEvent});
+}
+
 TEST_F(Settlements, MachinesThatNobodyFencedCanNeitherGiveAnEventNorTakeOne) {
   movers_.set_news_delay(1h);
   const api::EventId leaving = create_in(1);
@@ -338,6 +349,19 @@ TEST_F(Settlements, TheCatalogueListsAgainWhatItLostAndNoRetryDoublesIt) {
   ask(api::kCatalogue, api::AmendEntry{event, "gala"});
   EXPECT_EQ(create_in(1), event);
   EXPECT_GT(create_in(1, "ball"), late);
+}
+
+// It should still be refused, but groups keep only the IDs that the last loss of group 0 skipped.
+TEST_F(Settlements, KnownIssue88ACreationThatOutlastsTwoLossesOfTheCatalogueIsNotRefused) {
+  create_in(1, "play");
+  const Cluster::Remains remains = cluster_.save(0);
+  const api::EventId late = reserve(reservation("ball", 1));
+  recover(remains);
+  ASSERT_EQ(ask(late, creation()), api::Result{Status::kUnknownEvent});
+  create_in(1, "fair");
+  recover(cluster_.save(0));
+  const bool refused = ask(late, creation()) == api::Result{Status::kUnknownEvent};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused), "refused");
 }
 
 class SeriesSettlements : public Settlements {
@@ -553,6 +577,11 @@ TEST(LossSeeds, ASeedAlwaysGivesTheSameRun) {
 TEST(LossSeeds, TheFixedSetPasses) {
   for (uint64_t seed = 1; seed <= 100; ++seed)
     EXPECT_EQ(run_loss_seed(seed).violation, std::nullopt) << seed;
+}
+
+TEST(LossSeeds, GroupsOfOnePass) {
+  for (uint64_t seed = 1; seed <= 30; ++seed)
+    EXPECT_EQ(run_loss_seed(seed, 0, /*replicas=*/1).violation, std::nullopt) << seed;
 }
 
 // The bug, and the check that must notice it. Without rulings, any of several does first.

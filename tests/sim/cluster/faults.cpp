@@ -82,8 +82,8 @@ void Faults::strike(GroupId id, Kind kind) {
       node.pause();
       return revive_later(id, node, duration);
     case kWipe: {
-      // It comes back from a snapshot, with whatever part of a move that has.
-      if (std::ranges::any_of(group.nodes, &Node::lost)) return;
+      // It comes back from a snapshot, with whatever part of a move that has. That takes a peer.
+      if (group.nodes.size() == 1 || std::ranges::any_of(group.nodes, &Node::lost)) return;
       Node& wiped = random_.element(group.nodes);
       wiped.wipe();
       return revive_later(id, wiped, duration);

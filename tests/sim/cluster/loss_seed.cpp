@@ -23,9 +23,10 @@ Settings draw_loss_settings(Random& random) {
 class LossStory {
  public:
   // Braces, so that the draws have an order.
-  LossStory(Random& random, int verbosity)
+  LossStory(Random& random, int verbosity, std::optional<size_t> replicas)
       : cluster_{random.next(), verbosity, draw_loss_settings(random),
-                 random.one_of<size_t>({2, 3, 3, 4, 4}), random.one_of<size_t>({3, 3, 3, 3, 3, 5})},
+                 random.one_of<size_t>({2, 3, 3, 4, 4}),
+                 replicas.value_or(random.one_of<size_t>({3, 3, 3, 3, 3, 5}))},
         random_(cluster_.random()),
         chief_(cluster_, Cluster::kFirstClientIp, KeyKind::kOperator, cluster_.size()),
         movers_{cluster_,
@@ -320,10 +321,10 @@ class LossStory {
 
 }  // namespace
 
-Outcome run_loss_seed(uint64_t seed, int verbosity) {
+Outcome run_loss_seed(uint64_t seed, int verbosity, std::optional<size_t> replicas) {
   Random random(seed);
   try {
-    return LossStory(random, verbosity).play();
+    return LossStory(random, verbosity, replicas).play();
   } catch (const std::exception& error) {
     return {error.what()};
   }

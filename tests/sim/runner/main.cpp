@@ -36,6 +36,7 @@ struct Options {
   bool recordings = false;
   bool moves = false;
   bool losses = false;
+  std::optional<size_t> replicas;
   bool recoveries = false;
   Plot plot = Plot::kBustle;
   bool marks = false;
@@ -79,7 +80,7 @@ void work(const Options& options, Totals& totals) {
     last_words = fmt::format("seed {}: crashed\n", seed);
     reached_marks().clear();
     const Outcome outcome =
-        options.losses       ? run_loss_seed(seed, options.verbosity)
+        options.losses       ? run_loss_seed(seed, options.verbosity, options.replicas)
         : options.recoveries ? run_recovery_seed(seed, options.verbosity)
         : options.moves ? run_move_seed(seed, options.verbosity, options.plot, options.from_format)
                         : run_seed(seed, options.verbosity, hardship);
@@ -141,6 +142,9 @@ int main(int argc, char** argv) {
   app.add_flag("--recoveries", options.recoveries, "Operators recover and move the group");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
   app.add_flag("--losses", options.losses, "Groups lose the ends of their logs, and settle");
+  app.add_option("--replicas", options.replicas, "Every group has this many")
+      ->check(CLI::IsMember({1, 3, 5}))
+      ->needs("--losses");
   using tessera::sim::Plot;
   const auto add_plot = [&](const char* flag, Plot plot, const char* help) {
     app.add_flag_callback(
