@@ -364,6 +364,24 @@ TEST_F(Settlements, KnownIssue88ACreationThatOutlastsTwoLossesOfTheCatalogueIsNo
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused), "refused");
 }
 
+// It should be reported as lost, but the settler believes that a settled group has what it was
+// sent.
+TEST_F(Settlements, KnownIssue89ALogThatTurnsUpLaterPointsToAGroupWhichLostTheEvent) {
+  const api::EventId event = create_in(1);
+  const std::array remains = {cluster_.save(0), cluster_.save(1), cluster_.save(2)};
+  move(event, 2);
+  const Cluster::Remains later = cluster_.save(1);
+  for (const Cluster::Remains& left : remains) lose(left);
+  for (const GroupId group : {0, 1, 2}) await_settlement(group);
+  ASSERT_EQ(cluster_.seller_of(event), 1);
+  recover(later);
+  bool answered = false;
+  chief_.insist(event, api::ReadSeatMap{},
+                [&](const std::optional<api::Result>&, Stamp) { answered = true; });
+  cluster_.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
+}
+
 class SeriesSettlements : public Settlements {
  protected:
   SeriesSettlements() {
