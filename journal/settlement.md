@@ -56,8 +56,9 @@ The seeds notice a missing leap in about one of two, missing rulings within the 
 - **Groups of one ended without a leader** because the fault "wipe" emptied their only replica, and no operator came to recover it. The replica was right to wait.
   Of 33 seeds with only such groups 20 failed, each after a wipe. The fault now spares a group of one, whose lost disk the story's own losses already play. `--losses --replicas 1` runs them, and 30 are a test.
 
-Then 5,000 fresh seeds ran on 201c0d9c, from 100000, and 1,800 with groups of one. Five failed, and the story excuses none of them.
-Four are known issue 88, below, and fail with "the catalogue's news": 100239, 103481, 104894, and 1275 with groups of one. 104743 is known issue 89.
+Then 7,000 fresh seeds ran on the product of 201c0d9c, from 100000, and 1,800 with groups of one. Six failed, and the story excuses none of them.
+Four are known issue 88, below, and fail with "the catalogue's news": 100239, 103481, 104894, and 1275 with groups of one. 104743 is known issue 89, and 105301 is 90.
+Each was traced by reading its trace, and has its cause played by a script.
 
 ## Cost
 
@@ -73,6 +74,7 @@ If group 0 has lost all 100,000 listings, it takes 216 steps and 0.66 s.
 - Known issue 89: point 3 takes a sound group to have every event that it was sent. That fails if it lost the arrival and settled, and the source's lost part turns up afterwards.
   The source then points to the target, and the target to the birthplace. A mend would end the trail where an unsettled group's word names a sound group whose own stake is older, and rule there.
   The script needs no unfenced machines. In seed 104743 the target settled with some: a power cut had started a group again that was about to be recovered.
+- Known issue 90: group 0 does not list a lost event again if that is archived. If a later loss undoes the archiving, that group's settler reads no digests, and cannot list it either.
 - A group that is added after the settlement has no bar, so unfenced machines with a majority could move an event to it.
 - A settler that has not heard of another group's recovery can take that group's old majority for it, if no third group remembers the bar. The two new generations then never settle with each other.
   6 of 2,000 seeds drew that, all with two groups, and left callers without an answer or the catalogue wrong. Nothing in a settlement can see it, so it is part of known issue 15.

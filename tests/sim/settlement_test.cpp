@@ -382,6 +382,21 @@ TEST_F(Settlements, KnownIssue89ALogThatTurnsUpLaterPointsToAGroupWhichLostTheEv
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
 }
 
+// It should be listed without a name, but only the settler of group 0 reads the digests for that.
+TEST_F(Settlements, KnownIssue90AnArchivedEventThatTheCatalogueLostComesBackUnlisted) {
+  create_in(1, "play");
+  const Cluster::Remains catalogue = cluster_.save(0);
+  const api::EventId event = create_in(1);
+  const Cluster::Remains remains = cluster_.save(1);
+  archive(event);
+  recover(catalogue);
+  recover(remains);
+  ASSERT_EQ(cluster_.seller_of(event), 1);
+  const bool listed = std::ranges::count(state_of_group(0).catalogue.listings(), event,
+                                         &inventory::Catalogue::Listing::event) > 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(listed), "listed");
+}
+
 class SeriesSettlements : public Settlements {
  protected:
   SeriesSettlements() {
