@@ -480,3 +480,16 @@ These could fail by chance on a busy machine. None was seen to.
 - `replace_test` takes an image of a running replica, allows no shed call though it does not run alone, and gives new machines only the command's 10 s to start.
 - `previous_moves` kills replicas as soon as they log what it then needs on their disks.
 - `rollback`, `vouch` and `lost_marks` do not wait for some replicas to start. `vouch` waits 5 s for them, and `recover` 2 s.
+
+### Mended after that reading
+
+Another reader (a model), who wrote none of these changes, went over them.
+
+| Test | Verdict |
+|---|---|
+| The three chance failures above, and `whose_vote` | They wait for named events, and assert the same |
+| `readiness`, the runbooks' seeds 1 and 25, `RecoverySeeds.MorePass`, `RootDoesNotLend`, `RecoverTwoCopies` | They give back what had been lost |
+| `Firewalls.RecoverBringsBack...` | A load runs through the fault again. **Still weaker:** its wrong answers are excused, because the checker does not know that numbers leap (known issue 84) |
+| The simulator's fault "wipe" | It spares a group of one, which has no peer to come back from. No earlier test had such a group |
+
+Nobody else has read these: the gateway's metrics now count ten stages, the search for `elsewhere_stored` begins at seed 44, and ASan leaves out recovery's seeds 41 to 100.
