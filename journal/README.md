@@ -162,6 +162,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | How did 0.4.0 compare with 0.3.0? | [figures-of-0.4.0](figures-of-0.4.0.md) |
 | Where does the time go in 0.4.0? | [time-at-0.4.0](time-at-0.4.0.md) |
 | Where does it go after the merge of fc98a52f? | [time-after-the-merge](time-after-the-merge.md) |
+| Where does it go after the two rules of pace, also under faults? | [time-after-the-two-rules](time-after-the-two-rules.md) |
 | What limits one machine? | [one-machine](one-machine.md) |
 | What does an hour under faults show? | [an-hour](an-hour.md) |
 | Where does a replica's processor time go? | [processor-time](processor-time.md) |
