@@ -158,7 +158,9 @@ void Steward::turn(Instant until) {
   for (; can_send(); ready_.pop_front()) send(std::move(ready_.front()));
   const Instant next = std::min(client_.poll(), until);
   if (!failure_.empty()) throw std::runtime_error(std::exchange(failure_, {}));
-  if (!can_send() && std::min(next, retry_at_) != kNever) {
+  // An idle client still has its own timers, which finish() must not wait for.
+  const bool waits = until != kNever || client_.open_calls() > 0 || !to_retry_.empty();
+  if (waits && !can_send() && std::min(next, retry_at_) != kNever) {
     net::wait_readable(client_.fd(), std::min(next, retry_at_));
   }
 }
