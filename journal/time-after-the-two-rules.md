@@ -5,6 +5,7 @@ Every run is here, and **every run passed its check**. The load is `onsale.toml`
 A run is **void** if its generator fell behind. "Shed" in place of a quantile means that too many calls got no answer for it to exist.
 
 **In short.** On a quiet host the median is a quarter shorter, and an overloaded group answers a quarter more. The p99 of a whole run hardly moved. No target for speed is met.
+A killed leader costs 32 ms of silence in place of 226. Loss and stutters cost little, but miss their targets. **An overloaded gateway answers half as many calls over HTTP/1.1 as before.**
 
 ## Speed, in turn with 39c81843
 
@@ -67,9 +68,65 @@ A gateway's core in batches answers either about 50,000 or about 75,000, and wit
 | Round 2\* | 6.9 | 3.3 | 3.5 | 2.7 | 1.6 | 7.7 | 2.8 | 2.5 | 4.1 | **18.2** | 0.6 |
 | Round 3 | 6.8 | **9.7** | 3.4 | 7.0 | 0.3 | 9.2 | 3.4 | 1.8 | 7.5 | 0.2 | 0.3 |
 
+## Faults and rushes
+
+These ran on a second such machine, whose host was busy in rounds 1 and 2, and quiet in round 3. The benchmark had the mend that is named under "A slower benchmark".
+All have one group, on disk, and last 5 to 7 s. Faults begin after 1 s. A replica that stutters is stopped for 30% of the time, for 2 to 10 ms at once. 39c81843 cannot make the first five cases.
+
+| At 300,000 a second | p50 | p99 | Each second's p99 in round 3 | Target for the p99 |
+|---|---|---|---|---|
+| 2% loss on every link | 132\* (void, 16% shed), 41\* (void), 6.8 | Shed\*, 77\*, 25 | 43, 11, 23, 11, 12 | 15 |
+| 5% loss on every link | 9.9, 15\* (void, 0.6% shed), 7.3 | 33, 286\*, 26 | 37, 12, 25, 14, 16 | 25 |
+| One follower stutters | 7.2, 110\* (void, 11% shed), 8.5 | 15.4, shed\*, 20 | 30, 16, 22, 20, 14 | 15 |
+| Two stutter | 17\*, 21\*, 9.2 | 80\*, 61\*, 21 | 30, 23, 19, 20, 22 | 15 |
+| The leader stutters. Each run had one hand-over, and at most 18 ms of silence | 16\*, 22\*, 7.9 | 52\*, 50\*, 20 | 49, 23, 12, 12, 16, 19 | 15, from the fourth second |
+
+| At 400,000, the leader and a follower are killed, and return 2 s later | 39c81843 | 201c0d9c | Target |
+|---|---|---|---|
+| % of the calls that failed | 76\* (void), 2.7\*, 0 | 43\* (void), 33\* (void), 0 | 0 |
+| The longest silence | 250\*, 216\*, 226 | 32\*, 76\*, 32 | 100 |
+| Each second's p99 in round 3 | 33, 508, 17, 45, 43, 16, 16 | 53, 90, 13, 37, 19, 12, 11 | 40, from the fourth second |
+
+A gateway on one core got a fifth of the rate for 1 s, the whole for 3 s, and a fifth for 2 s. That is `scripts/bench-http-rush` with shorter phases. Its capacity was about 75,000 in batches and 35,000 over HTTP/1.1.
+
+| The rush | Thousands answered a second in it | Purchases' p99 | The p99 of refusals | Calls that timed out | The last second's p99 |
+|---|---|---|---|---|---|
+| Target | | 50 | 100 | 0 | Calm |
+| Batches, 150,000 | 23\*, 22\* (void), 38 (void) | 33\*, 85\*, 58 | 35\*, 101\*, 111 | 0 | 39\*, 4\*, 4 |
+| HTTP/2, 100,000 | 11\*, 23\*, 41 | 2,433\*, 165\*, 14 | 2,417\*, 209\*, 13 | 0 | Shed\*, 10\*, 3 |
+| HTTP/1.1, 52,000 | 7\*, 18, 16 | 3,326\*, 842, 273 | 3,269\*, 838, 265 | 0 | Shed\*, shed, 2 |
+| HTTP/1.1, 70,000 | 6\* (void), 11, 14 (void) | Timed out\*, 3,506, 1,319 | 4,981\*, 3,498, 1,311 | 61,147\*, 0, 0 | Shed in all |
+| The same on 39c81843 | 24\*, 20\* (void), 32 (void) | Timed out\*, timed out\*, 3,277 | 4,915\*, 4,948\*, 3,260 | 67,893\*, 31,597\*, 0 | Shed\*, shed\*, 2,753 |
+
+`rush.toml` ran again here, since it had shed more. In round 3 the builds were level: 0.29% shed at a p99 of 94 before, and 0.26% at 77 after. In the starred rounds 39c81843 shed 74% (void) and 12%, and 201c0d9c 1.8% and 0.05%.
+Two single runs were starred and void: five groups answered 618,000 of 800,000, and a gateway 9,000 of 60,000 over HTTP/2. So **no run of five groups was valid.**
+
+Not timed: 2,000 clients with bursts of loss, a leader that falls silent, a rebuild of 5 GB, and three retries in an overload. Nor was a sold-out show beside others, since the benchmark does not count failures by event.
+
+## A replica's threads past the capacity
+
+One run each, offered 1,200,000 with the logs in memory. `perf` sampled one replica for 2 s. Figures are % of a core, and in the last two rows % of that thread.
+
+| | The on-sale\*, 778,000 answers a second | `one-show.toml`, 764,000 |
+|---|---|---|
+| The protocol's thread, and the kernel's % of it | **95**, 29 | **97**, 32 |
+| Apply | **91** | 32 |
+| The log's writer; checkpoints; RocksDB | 27; 32; 18 | 29; 3; 2 |
+| In the protocol's thread | Decrypting 25, the kernel's copy 9, `memmove` 8, libcrypto 6, a kernel spinlock 5, xxHash 3 | 21, 8, 8, 6, 5, 3 |
+| In apply | `Tenants::expect` 8, libcrypto 6, `prefetch_buyer` 5, `TicketService::apply` 5 | `memmove` 8, `first_at_least` 7, `CoreReader::next` 7, `Tenants::expect` 6 |
+
+Receiving, decrypting and checking bytes take about half of the protocol's thread. A thread of their own could nearly double one show's rate. The on-sale would then meet apply, which has a tenth to spare.
+
+## A slower benchmark
+
+Every run of 201c0d9c's benchmark took about 5 s longer than 39c81843's, outside the load. `strace` showed it asleep after the last answer of its setup.
+`Steward::finish` waited for its client's next timer. An idle client used to have none, and now asks every 5 s whether a group has moved. Waiting only while a call is open removed the delay.
+
 ## What stands in the way
 
 - **The median:** the two syncs take 2.8 to 3.7 ms of it on this disk, which five logs share, and the two gaps 3. At 600,000 the syncs took 4.5 ms in one quiet round and 14 in the other.
 - **The p99:** the first second has 51 to 66 ms, and the later ones 12 to 24. The slowest calls now wait 7 to 9 ms in the generator itself, against under 1 before. That has got worse, perhaps because it has fewer threads. We did not test that.
 - **A replica's time** did not fall, although apply's did. Batches half as long [cost 0.4 µs](two-rules-of-pace.md#real-machines). Overloaded, with long batches, it fell from 3.6 µs to 2.9 or 3.0.
 - **Five groups** take 4 µs in each of five replicas and 8.5 in the benchmark, so 1,000,000 a second fill 29 of the 32 cores.
+- **Loss and stutters** leave later seconds at 11 to 25 ms, about where they are without a fault. So their targets wait for the p99 of the plain case.
+- **A gateway over HTTP/1.1** spends its core on refusals, which [cost half an answer](gateway-cost.md#twice-the-capacity). At twice its capacity the queue is in the sockets again, and the shedding outlasts the rush by over 2 s.
