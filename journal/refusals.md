@@ -32,3 +32,9 @@ With the leader and a follower killed it was 311: a payload that had lost two ke
 
 **Nothing new makes a rebuild yield to the sale,** and none of 5 GB was timed at 400,000 a second. [Rests](catching-up-at-size.md) gained nothing earlier.
 That entry found the source's network thread full. So the next try should send one chunk a turn, and only while `Paths::socket_backlog` is short.
+
+## Errors come in bursts
+
+With `IP_RECVERR`, each error that comes back fails the socket's next send, whoever that is for. One more try seemed enough.
+But the kernel gives up hundreds of datagrams at once for a host that is off, so the second try can fail too. `DeadMachines.TwoOfFive...` lost two datagrams that way, once, under ASan on a full machine.
+The third try now goes through a twin socket, which keeps no errors. Beside three threads that cause errors, 2,000 of 20,000 datagrams were lost before, and none after.

@@ -157,6 +157,30 @@ TEST_F(Endpoints, ARefusalNamesThePortAndCostsNoOtherDatagram) {
   EXPECT_EQ(refused, std::vector(refused.size(), both[0]));
 }
 
+// As when the kernel gives up hundreds of datagrams for a host that is off.
+TEST_F(Endpoints, ABurstOfErrorsCostsOtherReceiversNothing) {
+  Endpoint sender = make();
+  Endpoint receiver = make();
+  const Address to = receiver.socket().address();
+  const Endpoint refuser = make();  // Connected to the receiver, it refuses every other sender.
+  const sockaddr_in other = to_sockaddr(to);
+  ASSERT_EQ(connect(refuser.socket().fd(), reinterpret_cast<const sockaddr*>(&other), sizeof other),
+            0);
+  const sockaddr_in closed = to_sockaddr(refuser.socket().address());
+  sender.socket().keep_errors(true);
+  const auto cause_errors = [&, fd = sender.socket().fd()](const std::stop_token& stop) {
+    while (!stop.stop_requested())
+      sendto(fd, "", 0, 0, reinterpret_cast<const sockaddr*>(&closed), sizeof closed);
+  };
+  const std::array<std::jthread, 3> others{std::jthread(cause_errors), std::jthread(cause_errors),
+                                           std::jthread(cause_errors)};
+  for (int i = 0; i < 20'000; ++i) {
+    sender.send(0, {&to, 1}, KeyKind::kSale, bytes_of("x"), {});
+    sender.flush();
+  }
+  EXPECT_EQ(sender.sent().unsent, 0);
+}
+
 TEST_F(Endpoints, WhatTheKernelWillNotSegmentGoesSingly) {
   Endpoint sender = make();
   Endpoint receiver = make();

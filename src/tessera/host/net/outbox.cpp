@@ -169,6 +169,12 @@ void Outbox::send_trains() {
     // The error may be an earlier datagram's, which is told once. See Socket::keep_errors.
     const bool dropped = full || errno == ENOBUFS;
     if (!dropped && std::exchange(tried_again, next) != next) continue;
+    // Such errors come in bursts, and may be new again by the second try. A twin keeps none.
+    if (!twin && (errno == EHOSTUNREACH || errno == ECONNREFUSED) &&
+        std::exchange(twin_from, next) != next) {
+      twin = socket_.open_twin();
+      continue;
+    }
     const Train& train = trains_[next];
     const msghdr& refused = headers_[next++].msg_hdr;
     if (!dropped && train.count > 1) {
