@@ -493,3 +493,4 @@ Another reader (a model), who wrote none of these changes, went over them.
 | The simulator's fault "wipe" | It spares a group of one, which has no peer to come back from. No earlier test had such a group |
 
 Nobody else has read these: the gateway's metrics now count ten stages, the search for `elsewhere_stored` begins at seed 44, and ASan leaves out recovery's seeds 41 to 100.
+`a_silent_group_leaves_room` now waits for the line of each batch's last hold, since an item that needs no group is answered before the holds start. Its assertions are the same.

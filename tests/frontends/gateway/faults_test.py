@@ -82,8 +82,8 @@ class Faults(ClusterTest):
     def test_a_silent_group_leaves_room_for_the_others(self) -> None:
         event, elsewhere = self.create(group=1), self.create(group=0)
         item = {"path": f"{event}/holds", "body": ONE_PLACE}
-        # Each batch's first line is answered once all of its items have started.
-        batch = "\n".join(map(json.dumps, [item] * 999 + [{"path": "/v2"}]))
+        # Holds start in turn, so each batch's last is refused once all the others have started.
+        batch = "\n".join(map(json.dumps, [item] * 999 + [item | {"body": {}}]))
         with self.gateway("--call-timeout-ms", 120_000, threads=1) as (caller, child), \
                 ExitStack() as peers:
             settle([caller], f"{event}/holds", "warm")
@@ -91,7 +91,8 @@ class Faults(ClusterTest):
                 for _ in range(40):
                     peer = peers.enter_context(closing(caller.connect()))
                     peer.request("POST", "/v1/batch", batch, caller.headers())
-                    peers.enter_context(peer.getresponse()).readline()
+                    lines = peers.enter_context(peer.getresponse())
+                    self.assertIn(999, (json.loads(line)["item"] for line in lines))
                 retry, first, other = caller.batch([
                     item | {"key": "a"}, item | {"key": "b", "first": True},
                     item | {"path": f"{elsewhere}/holds"}])

@@ -28,7 +28,7 @@ class Silence(ClusterTest):
         return peer
 
     def start_batch(self, caller: Caller, items: list[Any]) -> Any:
-        """Returns the rest of the answer. The last line's comes once all others have started."""
+        """Returns the rest of the answer. The last line's comes once all others have been read."""
         lines = "\n".join(map(json.dumps, [*items, {"path": "/v2"}]))
         answer = self.send(caller, "POST", "/v1/batch", lines).getresponse()
         self.assertEqual(json.loads(answer.readline())["status"], 404)
