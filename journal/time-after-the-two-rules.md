@@ -5,7 +5,7 @@ Every run is here, and **every run passed its check**. The load is `onsale.toml`
 A run is **void** if its generator fell behind. "Shed" in place of a quantile means that too many calls got no answer for it to exist.
 
 **In short.** On a quiet host the median is a quarter shorter, and an overloaded group answers a quarter more. The p99 of a whole run hardly moved. No target for speed is met.
-A killed leader costs 32 ms of silence in place of 226. Loss and stutters cost little, but miss their targets. **An overloaded gateway answers half as many calls over HTTP/1.1 as before.**
+A killed leader costs 18 to 76 ms of silence in place of 216 to 250. Loss and stutters cost little, but miss their targets. **An overloaded gateway answers half as many calls over HTTP/1.1 as before.**
 
 ## Speed, in turn with 39c81843
 
@@ -70,7 +70,7 @@ A gateway's core in batches answers either about 50,000 or about 75,000, and wit
 
 ## Faults and rushes
 
-These ran on a second such machine, whose host was busy in rounds 1 and 2, and quiet in round 3. The benchmark had the mend that is named under "A slower benchmark".
+These ran on a second such machine, whose host was busy in rounds 1 and 2, and quiet in round 3. The benchmark had [the mend of 790d566d](#a-slower-benchmark).
 All have one group, on disk, and last 5 to 7 s. Faults begin after 1 s. A replica that stutters is stopped for 30% of the time, for 2 to 10 ms at once. 39c81843 cannot make the first five cases.
 
 | At 300,000 a second | p50 | p99 | Each second's p99 in round 3 | Target for the p99 |
@@ -101,6 +101,21 @@ A gateway on one core got a fifth of the rate for 1 s, the whole for 3 s, and a 
 `rush.toml` ran again here, since it had shed more. In round 3 the builds were level: 0.29% shed at a p99 of 94 before, and 0.26% at 77 after. In the starred rounds 39c81843 shed 74% (void) and 12%, and 201c0d9c 1.8% and 0.05%.
 Two single runs were starred and void: five groups answered 618,000 of 800,000, and a gateway 9,000 of 60,000 over HTTP/2. So **no run of five groups was valid.**
 
+Five of those cases ran three more times, with 201c0d9c alone, on a third machine whose host was quieter. The sixth looks for the capacity over HTTP/2.
+
+| | Three more runs |
+|---|---|
+| 2% loss on every link: p50; p99 | 6.5, 7.5, 10.9; 15.9, 22, 29 |
+| Two followers stutter: p50; p99 | 7.2, 7.5, 8.9; 23, 23, 21 |
+| The leader and a follower are killed. No call failed. The silence | 18, 29, 45\* (void) |
+| The same: the worst p99 from the fourth second, in which they return | 43, 49, 86\* |
+| HTTP/2, a rush of 100,000: thousands answered; purchases' p99; refusals' p99 | 37, 15\*, 18; 15, 272\*, 127; 24, 279\*, 124 |
+| HTTP/1.1, a rush of 52,000: the same | 19, 15 (void), 11; 296, 432, 1,176; 289, 423, 1,167 |
+| The last second's p99 after those rushes. No call timed out | 5, 14\*, 7; 5, 3, shed |
+| HTTP/2, a steady 55,000: thousands answered; purchases' p99 | 54, 37, 34; 7, 11, 9 |
+
+A gateway's capacity so swings by half from run to run, and a rush of 100,000 over HTTP/2 was between two and three times it.
+
 Not timed: 2,000 clients with bursts of loss, a leader that falls silent, a rebuild of 5 GB, and three retries in an overload. Nor was a sold-out show beside others, since the benchmark does not count failures by event.
 
 ## A replica's threads past the capacity
@@ -120,7 +135,7 @@ Receiving, decrypting and checking bytes take about half of the protocol's threa
 ## A slower benchmark
 
 Every run of 201c0d9c's benchmark took about 5 s longer than 39c81843's, outside the load. `strace` showed it asleep after the last answer of its setup.
-`Steward::finish` waited for its client's next timer. An idle client used to have none, and now asks every 5 s whether a group has moved. Waiting only while a call is open removed the delay.
+`Steward::finish` waited for its client's next timer. An idle client used to have none, and now asks every 5 s whether a group has moved. 790d566d waits only while a call is open, which removed the delay.
 
 ## What stands in the way
 
