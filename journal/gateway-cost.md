@@ -150,3 +150,6 @@ Two versions were tried, on a machine at a load of 10 to 20, in single runs of 3
 **The wrong guess** was that a refusal costs the same whenever it is given. Forty milliseconds of calls are over 10 MB, so each was refused from cold memory, at about twice the cost.
 
 **The price** is answers over HTTP/1.1, where the old rule kept them by letting everyone wait seconds. Of a core that mostly refuses, the kernel takes 54%, and `send` alone 31%, so no rule can keep both.
+
+**Over HTTP/1.1 the price buys too little.** [On an idle machine](time-after-the-two-rules.md), at 1.5 times the capacity, answers halved and purchases still waited 0.3 to 1.2 s. At twice, they waited 1.3 to 3.5 s.
+So once reading itself falls behind, refusing only loses sales. The next thing to try is to stop refusing lone calls then, as the old rule did, and still serve purchases first.
