@@ -98,3 +98,8 @@ One test of the checker took 450 s of its 600 under TSan and held up the rest, s
 
 clang-tidy takes a third of a run's processor time, so a run that passes leaves a stamp, named after the contents of everything that it read. `clang-scan-deps` lists those files in about a tenth of a second.
 The builds go through ccache. Neither shortens a cold run.
+
+## The simulator's longest tests
+
+Under ASan, `LossSeeds.TheFixedSetPasses` and `Seeds.SomePassWithSlowSnapshots` each take over 450 s of processor time, and twice that in wall time at idle priority.
+The guards against a runaway are therefore 1,500 s of processor time and 3,000 s of wall time. Splitting those tests would shorten the run, since the tests that need the whole machine wait for them.
