@@ -1935,3 +1935,33 @@ components:
         run: {type: string, description: The counters start again when this changes}
         requests: {type: integer, description: Requests applied}
         replies: {type: integer, description: Batches of requests answered}
+        shed: {type: integer, description: "About how many calls the group's clients have shed unsent"}
+        warnings: {type: array, items: {type: string}, description: A sentence for each thing that is wrong with it}
+        commit: {type: integer}
+        synced: {type: integer}
+        sold: {type: integer, description: "Places in the group's events"}
+        held: {type: integer}
+        free: {type: integer}
+        clock_ms: {type: integer, description: Its Unix time when it gave these counters}
+        stopped_us:
+          type: integer
+          description: About how long its process has stood still under load. This and the next two need format 6
+        waits:
+          type: array
+          description: The calls that it has answered, by the time from their arrival to their answer
+          items:
+            type: object
+            required: [from_us, to_us, calls]
+            properties:
+              from_us: {type: integer}
+              to_us: {type: integer}
+              calls: {type: integer}
+        stages:
+          type: array
+          description: Where its batches have waited
+          items:
+            type: object
+            required: [stage, sum_us]
+            properties:
+              stage: {type: string}
+              sum_us: {type: integer}

@@ -750,6 +750,15 @@ GetClusterAnswerGroupsItemHottestItem = TypedDict("GetClusterAnswerGroupsItemHot
     "pinned": bool,
     "moving_to": NotRequired[int],
 })
+ReplicaWaitsItem = TypedDict("ReplicaWaitsItem", {
+    "from_us": int,
+    "to_us": int,
+    "calls": int,
+})
+ReplicaStagesItem = TypedDict("ReplicaStagesItem", {
+    "stage": str,
+    "sum_us": int,
+})
 Replica = TypedDict("Replica", {
     "replica": int,
     "address": str,
@@ -765,6 +774,24 @@ Replica = TypedDict("Replica", {
     "requests": NotRequired[int],
     # Batches of requests answered
     "replies": NotRequired[int],
+    # About how many calls the group's clients have shed unsent
+    "shed": NotRequired[int],
+    # A sentence for each thing that is wrong with it
+    "warnings": NotRequired[list[str]],
+    "commit": NotRequired[int],
+    "synced": NotRequired[int],
+    # Places in the group's events
+    "sold": NotRequired[int],
+    "held": NotRequired[int],
+    "free": NotRequired[int],
+    # Its Unix time when it gave these counters
+    "clock_ms": NotRequired[int],
+    # About how long its process has stood still under load. This and the next two need format 6
+    "stopped_us": NotRequired[int],
+    # The calls that it has answered, by the time from their arrival to their answer
+    "waits": NotRequired[list[ReplicaWaitsItem]],
+    # Where its batches have waited
+    "stages": NotRequired[list[ReplicaStagesItem]],
 })
 GetClusterAnswerGroupsItem = TypedDict("GetClusterAnswerGroupsItem", {
     "group": int,

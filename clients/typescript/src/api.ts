@@ -746,6 +746,15 @@ export interface GetClusterAnswerGroupsItemHottestItem {
   pinned: boolean;
   moving_to?: number;
 }
+export interface ReplicaWaitsItem {
+  from_us: number;
+  to_us: number;
+  calls: number;
+}
+export interface ReplicaStagesItem {
+  stage: string;
+  sum_us: number;
+}
 export interface Replica {
   replica: number;
   address: string;
@@ -761,6 +770,24 @@ export interface Replica {
   requests?: number;
   /** Batches of requests answered */
   replies?: number;
+  /** About how many calls the group's clients have shed unsent */
+  shed?: number;
+  /** A sentence for each thing that is wrong with it */
+  warnings?: Array<string>;
+  commit?: number;
+  synced?: number;
+  /** Places in the group's events */
+  sold?: number;
+  held?: number;
+  free?: number;
+  /** Its Unix time when it gave these counters */
+  clock_ms?: number;
+  /** About how long its process has stood still under load. This and the next two need format 6 */
+  stopped_us?: number;
+  /** The calls that it has answered, by the time from their arrival to their answer */
+  waits?: Array<ReplicaWaitsItem>;
+  /** Where its batches have waited */
+  stages?: Array<ReplicaStagesItem>;
 }
 export interface GetClusterAnswerGroupsItem {
   group: number;

@@ -84,6 +84,8 @@ class PageTest(ClusterTest):
 
     def open(self, caller: Caller, event: str) -> None:
         self.browser.get(f"{caller.url}/#token={caller.token}")
+        eventually(self.find("#to-office").is_displayed)
+        self.press("#to-office")
         self.see("#live", "on sale")
         self.choose(event)
         self.see("#count-free", f"{caller.get(event)['total']['free']:,}")

@@ -1,5 +1,4 @@
 // tessera status
-#include <absl/time/time.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -12,6 +11,7 @@
 #include "tessera/host/admin/names.h"
 #include "tessera/host/admin/procedures.h"
 #include "tessera/host/admin/rotation.h"
+#include "tessera/host/admin/warnings.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/os/clock.h"
 
@@ -19,9 +19,6 @@ namespace tessera::cli {
 namespace {
 
 enum ExitCode { kAllWell = 0, kNeedsAttention = 2, kGroupDown = 3, kDiverged = 4 };
-
-// Holds last minutes, and a clock that is kept right is off by milliseconds.
-constexpr int64_t kFarMs = 5000;
 
 struct Row {
   admin::Target target;
@@ -36,57 +33,6 @@ struct Row {
     return status.value && !status.value->report.diverged.empty();
   }
 };
-
-std::string span_of(int64_t ms) {
-  return absl::FormatDuration(absl::Seconds((std::abs(ms) + 500) / 1000));
-}
-
-// It was asked at `from`, and had answered by `to`.
-void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
-  const replica::Report& report = status.report;
-  const auto offset_of = [&](UnixMs time) {
-    return static_cast<int64_t>(time - std::clamp(time, from, std::max(from, to)));
-  };
-  row.clock_offset_ms = offset_of(report.clock);
-  if (std::abs(row.clock_offset_ms) > kFarMs) {
-    row.warnings.push_back(fmt::format("its clock is {} {} this machine's",
-                                       span_of(row.clock_offset_ms),
-                                       row.clock_offset_ms > 0 ? "ahead of" : "behind"));
-  }
-  // An idle log is behind by nature, and a busy one only if the clocks are.
-  if (const int64_t ahead = offset_of(report.log_time); ahead > kFarMs) {
-    row.warnings.push_back(
-        fmt::format("its log's time is {} ahead of this machine's clock", span_of(ahead)));
-  }
-  if (report.in_doubt) {
-    row.warnings.emplace_back(
-        "its state differs from a peer's, and too few others run to show which is right. Start "
-        "them, or else restart both of these");
-  }
-  if (!report.hang.empty()) row.warnings.push_back(report.hang);
-  if (report.time_doubt_ms > 0) {
-    row.warnings.push_back(fmt::format(
-        "the clocks that it hears are {} apart, so a sale that opens or closes within that time "
-        "waits. Set them, or start another replica",
-        span_of(static_cast<int64_t>(report.time_doubt_ms))));
-  }
-  if (report.headway.losing_ground) {
-    row.warnings.emplace_back(
-        "it is losing ground: its link, disk or processor, or its source's, is too slow for this "
-        "load");
-  }
-  for (const std::string& problem : status.unresolved) row.warnings.push_back("there, " + problem);
-  if (!status.damage.empty()) row.warnings.push_back(status.damage);
-  if (status.set_aside == admin::SetAside::kLostEntries) {
-    row.warnings.emplace_back("its set-aside files hold committed entries that the group lacks");
-  }
-  std::ranges::copy(status.load.stalls, std::back_inserter(row.warnings));
-  if (!status.key_problem.empty())
-    row.warnings.push_back("it keeps its earlier key: " + status.key_problem);
-  if (!status.file_problem.empty()) {
-    row.warnings.push_back("it keeps to its earlier cluster file: " + status.file_problem);
-  }
-}
 
 // A replica with another replica key hears nobody, and would only say that it waits for them.
 void warn_of_waits(std::vector<Row>& rows) {
@@ -226,7 +172,7 @@ std::vector<Row> survey(const ClusterFlags& flags) {
   const std::vector<admin::Target> targets = client.all_targets();
   const UnixMs from = os::wall_clock();
   auto answers = client.call_all(targets, admin::GetStatus{});
-  const UnixMs to = os::wall_clock();
+  const admin::Asked asked{from, os::wall_clock()};
   std::vector<Row> rows;
   for (auto& answer : answers) {
     const admin::Target target = targets[rows.size()];
@@ -234,7 +180,10 @@ std::vector<Row> survey(const ClusterFlags& flags) {
             std::move(answer)};
     const std::vector<std::string>& zones = client.cluster().groups[target.group].zones;
     if (!zones.empty()) row.zone = zones[target.replica];
-    if (row.status.value) examine(row, *row.status.value, from, to);
+    if (row.status.value) {
+      row.clock_offset_ms = asked.offset_ms(row.status.value->report.clock);
+      row.warnings = admin::warnings_of(*row.status.value, asked);
+    }
     if (const size_t listed = client.cluster().groups.size();
         row.status.value && row.status.value->load.groups > listed) {
       row.warnings.push_back(fmt::format(
@@ -268,20 +217,6 @@ const char* state_of(const replica::Report& report) {
   return report.catching_up ? "catching up" : "not ready";
 }
 
-std::string progress_of(const Headway& headway) {
-  if (headway.stage == Headway::Stage::kInstall) return "installing a snapshot";
-  const std::string stage =
-      headway.stage == Headway::Stage::kSnapshot
-          ? fmt::format("has fetched {} of a snapshot's {} MiB",
-                        (headway.snapshot_bytes - headway.snapshot_bytes_left) / kMiB,
-                        headway.snapshot_bytes / kMiB)
-          : fmt::format("{} entries behind", headway.entries_behind);
-  return stage + (headway.seconds_left
-                      ? fmt::format(", about {} left",
-                                    span_of(static_cast<int64_t>(*headway.seconds_left) * 1000))
-                      : "");
-}
-
 void print_table(const std::vector<Row>& rows) {
   constexpr std::string_view kName = "{:<5} {:<7} {:<21} ";
   constexpr std::string_view kState = "{:<9} {:<11} {:>5} {:>10} {:>10} {:>12} {:>12} {:>8}  {}\n";
@@ -305,7 +240,7 @@ void print_table(const std::vector<Row>& rows) {
                row.status.value->host.peak_memory_bytes / kMiB,
                admin::name_of(row.status.value->build));
     if (report.headway.stage != Headway::Stage::kNone) {
-      notes += fmt::format("{}: {}\n", name, progress_of(report.headway));
+      notes += fmt::format("{}: {}\n", name, admin::progress_of(report.headway));
     }
     if (row.diverged()) {
       notes += fmt::format("{} has diverged, and its log ends at index {}: {}\n", name,

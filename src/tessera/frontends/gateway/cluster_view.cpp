@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "tessera/host/admin/names.h"
+#include "tessera/host/admin/warnings.h"
 #include "tessera/host/net/gazetteer.h"
 #include "tessera/host/os/clock.h"
 #include "tessera/tickets/json/build.h"
@@ -10,6 +11,33 @@
 
 namespace tessera::gateway {
 namespace {
+
+json::Array warnings_of(const admin::Status& status, admin::Target target, admin::Asked asked) {
+  const replica::Report& report = status.report;
+  std::vector<std::string> warnings = admin::warnings_of(status, asked);
+  if (!report.diverged.empty()) warnings.push_back("it has diverged: " + report.diverged);
+  if (report.awaited != 0)
+    warnings.push_back(admin::describe_wait(target.group, target.replica, report));
+  if (report.headway.stage != Headway::Stage::kNone)
+    warnings.push_back("it is catching up: " + admin::progress_of(report.headway));
+  json::Array texts;
+  for (const std::string& warning : warnings) texts.emplace_back(json::utf8_only(warning));
+  return texts;
+}
+
+void write_timing(json::Object& out, const admin::Timing& timing, const StageWaits& stages) {
+  out["stopped_us"] = timing.stopped_us;
+  json::Array& waits = out["waits"].emplace_array();
+  for (size_t bucket = 0; bucket < timing.waits.counts.size(); ++bucket) {
+    if (timing.waits.counts[bucket] == 0) continue;
+    waits.push_back(json::Object{{"from_us", AnswerWaits::floor_us(bucket)},
+                                 {"to_us", AnswerWaits::floor_us(bucket + 1)},
+                                 {"calls", timing.waits.counts[bucket]}});
+  }
+  json::Array& sums = out["stages"].emplace_array();
+  for (auto stage = static_cast<size_t>(Stage::kEntry); stage < stages.size(); ++stage)
+    sums.push_back(json::Object{{"stage", kStageNames[stage]}, {"sum_us", stages[stage].sum_us}});
+}
 
 void write_status(json::Object& out, const admin::Status& status) {
   const replica::Report& report = status.report;
@@ -19,15 +47,23 @@ void write_status(json::Object& out, const admin::Status& status) {
     if (!cause->empty()) out["problem"] = *cause;
   }
   out["term"] = static_cast<uint64_t>(report.term);
+  out["commit"] = number(report.commit);
+  out["synced"] = number(report.synced);
   out["applied"] = number(report.applied);
   out["run"] = fmt::format("{:016x}{:016x}", status.run.high, status.run.low);
   out["requests"] = report.counters.requests_applied;
   out["replies"] = report.counters.replies;
+  out["shed"] = report.counters.requests_shed;
+  out["sold"] = status.sales.sold;
+  out["held"] = status.sales.held;
+  out["free"] = status.sales.free;
+  out["clock_ms"] = report.clock;
+  if (status.timing) write_timing(out, *status.timing, report.waits);
 }
 
 // `statuses` starts with this group's, and loses them.
-void write_group(json::Object& out, const config::Group& group,
-                 std::span<const admin::Answered<admin::Status>>& statuses) {
+void write_group(json::Object& out, GroupId group_id, const config::Group& group,
+                 admin::Asked asked, std::span<const admin::Answered<admin::Status>>& statuses) {
   size_t id = 0;
   Term newest{};
   json::Value leader;
@@ -37,6 +73,8 @@ void write_group(json::Object& out, const config::Group& group,
     item["replica"] = id;
     item["address"] = name;
     item["role"] = "down";
+    item["warnings"] = status ? warnings_of(*status, {group_id, static_cast<ReplicaId>(id)}, asked)
+                              : json::Array{json::utf8_only(statuses[id].error)};
     if (status) write_status(item, *status);
     // One that was cut off may still believe that it leads.
     if (status && status->report.role == tessera::Role::kLeader && status->report.term > newest) {
@@ -73,16 +111,18 @@ void ClusterView::follow_file() {
 http::Response ClusterView::describe() try {
   follow_file();
   json::Object body = json::make_object();
-  body["time"] = json::time_text(os::wall_clock());
+  const UnixMs from = os::wall_clock();
+  body["time"] = json::time_text(from);
   if (const std::string problem = atlas_.file_problem(); !problem.empty())
     body["warning"] = "the gateway keeps to its earlier cluster file: " + problem;
   const auto answers = admin_->call_all(admin_->all_targets(), admin::GetStatus{}, kTimeout);
+  const admin::Asked asked{from, os::wall_clock()};
   std::span statuses(answers);
-  size_t id = 0;
+  GroupId id = 0;
   json::put_objects(body, "groups", admin_->cluster().groups,
                     [&](json::Object& item, const config::Group& group) {
-                      item["group"] = id++;
-                      write_group(item, group, statuses);
+                      item["group"] = id;
+                      write_group(item, id++, group, asked, statuses);
                     });
   return json_response(200, body);
 } catch (const std::exception& error) {

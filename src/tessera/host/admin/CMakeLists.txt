@@ -1,1 +1,1 @@
-tessera_module(admin USES api net recovery replica succession PRIVATE_LIBS fmt::fmt)
+tessera_module(admin USES api net recovery replica succession PRIVATE_LIBS absl::time fmt::fmt)

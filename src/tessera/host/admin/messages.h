@@ -71,6 +71,15 @@ struct KeyStatus {
   Address second_user;            // The last, or zero.
 };
 
+// What the operator's screen needs beside the counters. Both count from the start of the run.
+struct Timing {
+  using Growable = void;
+  AnswerWaits waits;        // Of the calls that this replica has answered.
+  uint64_t stopped_us = 0;  // See server::StopMeter.
+};
+// The first log format in which a status has it.
+constexpr uint8_t kTimingFormat = 6;
+
 struct Status {
   using Growable = void;
   Run run;  // Counters start again when it changes.
@@ -91,6 +100,7 @@ struct Status {
   std::vector<KeyStatus> keys;  // In the order of config::kSealingKeys.
   std::string key_problem;      // Why it has not taken a key's file as that now stands.
   Generation generation{};
+  std::optional<Timing> timing;
 };
 
 struct StateDigest {

@@ -115,6 +115,8 @@ std::vector<Figure> figures_of(const Status& status) {
       {"group_open", "0 once its group is being drained or retired",
        status.load.state == api::GroupState::kOpen ? 1U : 0U},
       {"group_arrivals", "Events that have ever moved to its group", status.load.arrivals, true},
+      {"stopped_us", "About how long its process has stood still under load",
+       status.timing ? status.timing->stopped_us : 0, true},
   };
 #define TESSERA_FIGURE(name, help) \
   figures.push_back({#name, help, report.counters.name, is_total(#name)});

@@ -65,17 +65,19 @@ OperatorHandler::OperatorHandler(const Host& host, Link& link, ThreadedMachine& 
 void OperatorHandler::tidy(Instant now) {
   backups_.close_idle(now);
   if (gauge_->backup) backup_until_ = now + kBackupLinger;
+  const Counters counters = replica_.report().counters;
+  if (std::exchange(requests_applied_, counters.requests_applied) != counters.requests_applied)
+    stop_meter_.keep_sampling();
   if (gauge_->asked.exchange(true)) return;
-  machine_.visit(
-      [gauge = gauge_, shed = replica_.report().counters.requests_shed](moves::Custody& custody) {
-        api::GroupLoad load = custody.load(net::now(), shed);
-        const admin::Sales sales = gauge->tally.step(custody.holdings().tenants);
-        const std::lock_guard lock(gauge->mutex);
-        gauge->sales = sales;
-        gauge->load = std::move(load);
-        gauge->backup = custody.has_backup();
-        gauge->asked = false;
-      });
+  machine_.visit([gauge = gauge_, shed = counters.requests_shed](moves::Custody& custody) {
+    api::GroupLoad load = custody.load(net::now(), shed);
+    const admin::Sales sales = gauge->tally.step(custody.holdings().tenants);
+    const std::lock_guard lock(gauge->mutex);
+    gauge->sales = sales;
+    gauge->load = std::move(load);
+    gauge->backup = custody.has_backup();
+    gauge->asked = false;
+  });
 }
 
 admin::Status OperatorHandler::status() const {
@@ -102,6 +104,8 @@ admin::Status OperatorHandler::status() const {
   status.keeps_no_proof = host_.keeps_no_proof;
   status.set_aside = set_aside_.status();
   status.unresolved = host_.whereabouts.unresolved(status.report.membership);
+  if (status.report.format >= admin::kTimingFormat)
+    status.timing = {replica_.answer_waits(), static_cast<uint64_t>(stop_meter_.stopped() / 1us)};
   const std::lock_guard lock(gauge_->mutex);
   status.load = gauge_->load;
   status.sales = gauge_->sales;

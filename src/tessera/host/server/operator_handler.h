@@ -5,6 +5,7 @@
 #include "tessera/host/server/host.h"
 #include "tessera/host/server/link.h"
 #include "tessera/host/server/set_aside.h"
+#include "tessera/host/server/stop_meter.h"
 #include "tessera/host/server/threaded_machine.h"
 
 namespace tessera::server {
@@ -60,6 +61,8 @@ class OperatorHandler {
   int64_t clock_offset_ms_ = 0;
   bool deleting_ = false;
   Instant backup_until_{};
+  uint64_t requests_applied_ = 0;  // At the last tidy.
+  StopMeter stop_meter_;
   struct Gauge;
   std::shared_ptr<Gauge> gauge_;
 };

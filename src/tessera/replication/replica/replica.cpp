@@ -526,6 +526,8 @@ bool Replica::stranded() const { return parts_->self_check.stranded(); }
 
 const CheckpointMeta& Replica::history() const { return parts_->applier.history(); }
 
+const AnswerWaits& Replica::answer_waits() const { return parts_->duty.answer_waits(); }
+
 Report Replica::report() const {
   const Parts& parts = *parts_;
   const peers::Context& context = parts.context;

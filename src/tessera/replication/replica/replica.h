@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "tessera/replication/ports/answer_waits.h"
 #include "tessera/replication/ports/counters.h"
 #include "tessera/replication/ports/directory.h"
 #include "tessera/replication/ports/headway.h"
@@ -130,6 +131,7 @@ class Replica {
   [[nodiscard]] bool stranded() const;
 
   [[nodiscard]] Report report() const;
+  [[nodiscard]] const AnswerWaits& answer_waits() const;
   // What it has applied, or is about to.
   [[nodiscard]] const CheckpointMeta& history() const;
   [[nodiscard]] bool leads() const;

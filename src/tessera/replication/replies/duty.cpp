@@ -1,5 +1,7 @@
 #include "tessera/replication/replies/duty.h"
 
+#include <numeric>
+
 #include "tessera/base/hooks.h"
 namespace tessera::replies {
 namespace {
@@ -130,6 +132,9 @@ bool Duty::pay(Debt& debt) {
     for (auto stage = static_cast<size_t>(Stage::kEntry); stage < waits_.size(); ++stage) {
       waits_[stage].add(stages.us[stage]);
     }
+    // Only the entry knows how many calls it has, so each of its bodies counts for an equal part.
+    answer_waits_.add(std::accumulate(stages.us.begin(), stages.us.end(), uint64_t{0}),
+                      std::max<size_t>(recent.requests / recent.bodies.size(), 1));
     courier_.deliver(entry->bodies[i], entry->held[i], debt.recent->bodies[i],
                      debt.cause == Cause::kAssigned, stages);
     count_reply(debt.cause);

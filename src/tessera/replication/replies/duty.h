@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/replication/ports/answer_waits.h"
 #include "tessera/replication/replies/courier.h"
 #include "tessera/replication/replies/keeping.h"
 
@@ -27,6 +28,7 @@ class Duty {
   void poll();
   // Of the bodies that it has answered.
   [[nodiscard]] const StageWaits& waits() const { return waits_; }
+  [[nodiscard]] const AnswerWaits& answer_waits() const { return answer_waits_; }
 
   // Given the last applied index, the index up to which this replica owes nothing.
   [[nodiscard]] Index replied(Index applied) const;
@@ -82,6 +84,7 @@ class Duty {
   const Relay& relay_;
   Courier& courier_;
   StageWaits waits_;
+  AnswerWaits answer_waits_;
 
   std::deque<std::shared_ptr<Recent>> recent_;
   size_t recent_bytes_ = 0;

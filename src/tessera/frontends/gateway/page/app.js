@@ -1,9 +1,9 @@
 // Signs in, and keeps the chosen event's map, totals and activity live.
 import {get, inSight, isOutage, kReplaced, session, sleep} from './api.js';
 import {Basket} from './basket.js';
-import {watchCluster} from './cluster.js';
 import {EventMenu} from './event_menu.js';
 import {Orders} from './orders.js';
+import {watchCluster} from './overview.js';
 import {Sale} from './sale.js';
 import {kTabKey} from './tab.js';
 import {SeatMap} from './seat_map.js';
@@ -170,7 +170,7 @@ function showUnfinished() {
   const earlier = [...$('elsewhere').children];
   const notes = Sale.unfinished().filter((event) => event !== menu.chosen && sales.has(event)).map((event) => {
     const news = sales.get(event).state.pending ? 'waiting for the answer' : 'see how it ended';
-    const note = earlier.find(({value}) => value === event) ?? button(() => watchEvent(event), '');
+    const note = earlier.find(({value}) => value === event) ?? button(() => (chooseView('office'), watchEvent(event)), '');
     note.value = event;
     note.firstChild.data = `${menu.nameOf(event)}: ${news}`;
     return note;
@@ -211,6 +211,7 @@ function watchEvent(event) {
   watching = new AbortController();
   const signal = watching.signal;
   menu.choose(event);
+  if (inOverview()) return;
   for (const other of Sale.unfinished()) {
     if (other !== event && !sales.has(other)) addSale(other).resume();
   }
@@ -249,11 +250,31 @@ async function listEvents(signal) {
   else showNote('No events yet. Import a venue, and it will appear here.');
 }
 
+const inOverview = () => sessionStorage.getItem('view') === 'overview';
+
+function showView() {
+  $('overview').hidden = !inOverview();
+  $('main').hidden = inOverview();
+  $('to-overview').ariaPressed = inOverview();
+  $('to-office').ariaPressed = !inOverview();
+  document.body.classList.toggle('overview', inOverview());
+}
+
+// The overview follows no event, since a busy one's feed is a load of its own.
+function chooseView(view) {
+  const was = inOverview();
+  sessionStorage.setItem('view', view);
+  if (was === inOverview()) return;
+  showView();
+  if (menu.chosen) watchEvent(menu.chosen);
+}
+
 function showSignIn(complaint) {
   signedIn.abort();
   watching?.abort();
   watching = null;
   sessionStorage.removeItem('token');
+  $('overview').hidden = $('views').hidden = true;
   $('main').hidden = $('sign-out').hidden = $('elsewhere').hidden = $('events').hidden = $('events-note').hidden = $('live').hidden = true;
   $('sign-in').hidden = false;
   $('sign-in-error').textContent = complaint;
@@ -265,10 +286,15 @@ function signIn() {
   signedIn = new AbortController();
   const signal = signedIn.signal;
   $('sign-in').hidden = true;
-  $('main').hidden = $('sign-out').hidden = $('elsewhere').hidden = false;
+  $('views').hidden = $('sign-out').hidden = $('elsewhere').hidden = false;
+  showView();
   showEvent(null, kNoEvent);
   showNote('Loading…');
-  watchCluster($('groups'), $('cluster-note'), (id) => menu.nameOf(id), signal);
+  // An operator starts at the overview, unless this tab has been selling.
+  const isNewTab = !menu.chosen;
+  watchCluster((id) => menu.nameOf(id), signal, (isOperator) => {
+    if (isOperator && isNewTab && !signal.aborted && !sessionStorage.getItem('view')) chooseView('overview');
+  });
   if (menu.chosen) watchEvent(menu.chosen);
   repeat(() => listEvents(signal), kEventsPollMs, signal);
 }
@@ -291,6 +317,8 @@ session.addEventListener('refused', (/** @type {CustomEvent} */ {detail}) => {
   const kept = [...sales.values()].some((sale) => sale.busy || sale.state.picked.length > 0);
   showSignIn(kept ? `${detail} Your basket is kept.` : detail);
 });
+$('to-overview').onclick = () => chooseView('overview');
+$('to-office').onclick = () => chooseView('office');
 $('events').onchange = () => watchEvent($('events').value);
 $('zoom-in').onclick = () => map.zoom(1.6);
 $('zoom-out').onclick = () => map.zoom(1 / 1.6);
@@ -302,7 +330,7 @@ $('sign-out').onclick = () => {
 };
 // A cluster that was restored from a backup may have the hold. No other knows its ID.
 session.addEventListener('replaced', () => {
-  startAfresh((key, {hold}) => key === 'token' || hold, {replaced: 'yes'});
+  startAfresh((key, {hold}) => key === 'token' || key === 'view' || hold, {replaced: 'yes'});
 }, {once: true});
 $('sign-in').onsubmit = (event) => {
   event.preventDefault();
@@ -321,7 +349,7 @@ function takeLinkedToken() {
 }
 
 // A link to the page that is open loads nothing.
-addEventListener('hashchange', () => takeLinkedToken() && $('main').hidden && signIn());
+addEventListener('hashchange', () => takeLinkedToken() && $('views').hidden && signIn());
 takeLinkedToken();
 if (sessionStorage.getItem('token')) signIn();
 else showSignIn('');
