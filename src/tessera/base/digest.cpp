@@ -3,6 +3,8 @@
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
 
+#include <bit>
+
 namespace tessera {
 namespace {
 
@@ -14,16 +16,21 @@ namespace {
 
 }  // namespace
 
-Digest digest_of(ByteView bytes) {
+std::array<uint8_t, 32> sha256_of(ByteView bytes) {
   SHA256_CTX context;
-  std::array<uint64_t, 4> words{};
+  std::array<uint8_t, 32> hash{};
   // The newer interface, EVP, allocates and wipes a context for each digest.
 #pragma GCC diagnostic push
 #pragma GCC diagnostic ignored "-Wdeprecated-declarations"
   SHA256_Init(&context);
   SHA256_Update(&context, bytes.data(), bytes.size());
-  SHA256_Final(reinterpret_cast<uint8_t*>(words.data()), &context);
+  SHA256_Final(hash.data(), &context);
 #pragma GCC diagnostic pop
+  return hash;
+}
+
+Digest digest_of(ByteView bytes) {
+  const auto words = std::bit_cast<std::array<uint64_t, 4>>(sha256_of(bytes));
   return {{words[0], words[1], words[2]}};
 }
 

@@ -20,5 +20,7 @@ struct Digest {
 };
 
 Digest digest_of(ByteView bytes);
+// All of it, for what people check with other tools.
+std::array<uint8_t, 32> sha256_of(ByteView bytes);
 
 }  // namespace tessera

@@ -43,7 +43,8 @@ std::optional<Result> Model::call(const Command& command, HoldId new_id, std::st
   return std::visit(
       [this]<class T>(const T& parsed) -> std::optional<Result> {
         if constexpr (std::same_as<T, CancelEvent> || CatalogueCommand<T> || PlacementCommand<T> ||
-                      FeedCommand<T> ||
+                      FeedCommand<T> || ListCommand<T> ||
+                      OneOf<T, FreezeHolds, ThawHolds, ReadFreeze, ReadSeat> ||
                       OneOf<T, CreateEvent, Archive, ReadManifest, Amend, AddSeats, SetAside,
                             OpenChannel, ErasePayload, HoldPackage, ChangeOrder>) {
           return std::nullopt;

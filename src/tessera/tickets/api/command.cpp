@@ -59,7 +59,18 @@ std::string_view name_of(const Command& command) {
                                                                   "list_consumers",
                                                                   "read_feed",
                                                                   "acknowledge",
-                                                                  "read_lags"});
+                                                                  "read_lags",
+                                                                  "join_list",
+                                                                  "leave_list",
+                                                                  "read_list_entry",
+                                                                  "read_list",
+                                                                  "read_offers",
+                                                                  "set_list",
+                                                                  "export_list",
+                                                                  "freeze_holds",
+                                                                  "thaw_holds",
+                                                                  "read_freeze",
+                                                                  "read_seat"});
   static_assert(kNames.size() == std::variant_size_v<Command>);
   return kNames[command.index()];
 }

@@ -10,6 +10,7 @@
 #include "tessera/tickets/api/manifest.h"
 #include "tessera/tickets/api/order_feed.h"
 #include "tessera/tickets/api/placement.h"
+#include "tessera/tickets/api/waiting_list.h"
 
 namespace tessera::api {
 
@@ -46,14 +47,6 @@ struct HoldStanding {
   Standing standing;
   std::string channel;
   OrderRef replaces;
-};
-
-// As in HoldBest.
-struct Best {
-  uint16_t count = 0;
-  std::optional<uint16_t> section;
-  std::optional<uint16_t> tier;
-  bool allow_split = false;
 };
 
 // What a package is to hold in one date, by that date's own numbers.
@@ -162,7 +155,20 @@ struct ReadChanges {
   uint32_t limit = kMaxItemsPerPage;
 };
 
+// Gives FreezeInfo.
+struct ReadFreeze {};
+
 // ---- Operators only ----
+
+// Between the two, no hold of the event ages. In a series they cover all of it, whichever of its
+// events they are sent to. Each gives Status::kOk.
+struct FreezeHolds {};
+struct ThawHolds {};
+
+// Gives SeatInfo.
+struct ReadSeat {
+  SeatNumber seat = 0;
+};
 
 // The second step of creation, sent to the ID that ReserveEvent gave. Gives Status::kOk.
 struct CreateEvent {
@@ -352,7 +358,8 @@ using Command =
                  ReadPlacement, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups,
                  MoveStep, RenewForBackup, ClaimGroup, NoteGroups, WriteOffGroup, HoldPackage,
                  ChangeOrder, CancelEvent, AddConsumer, DropConsumer, ListConsumers, ReadFeed,
-                 Acknowledge, ReadLags>;
+                 Acknowledge, ReadLags, JoinList, LeaveList, ReadListEntry, ReadList, ReadOffers,
+                 SetList, ExportList, FreezeHolds, ThawHolds, ReadFreeze, ReadSeat>;
 
 template <class T, class... Set>
 concept OneOf = (std::same_as<T, Set> || ...);
@@ -361,7 +368,12 @@ template <class T>
 concept ReadCommand =
     OneOf<T, ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder, ReadBuyer,
           ReadChanges, ExportOrders, ReadBlocks, FindEvent, ListEvents, ReadPlacement, Locate,
-          ReadGroup, ListConsumers, ReadFeed, ReadLags>;
+          ReadGroup, ListConsumers, ReadFeed, ReadLags, ReadListEntry, ReadList, ReadOffers,
+          ExportList, ReadFreeze, ReadSeat>;
+// Those of waiting_list.h.
+template <class T>
+concept ListCommand =
+    OneOf<T, JoinList, LeaveList, ReadListEntry, ReadList, ReadOffers, SetList, ExportList>;
 template <class T>
 concept FeedCommand =
     OneOf<T, AddConsumer, DropConsumer, ListConsumers, ReadFeed, Acknowledge, ReadLags>;
@@ -372,10 +384,11 @@ concept GroupCommand = OneOf<T, Locate, ReadGroup, SetGroupState, KeepForBackup,
 template <class T>
 concept PlacementCommand = GroupCommand<T> || OneOf<T, MoveEvent, PinEvent, ReadPlacement>;
 template <class T>
-concept OperatorCommand = (PlacementCommand<T> && !std::same_as<T, Locate>) || FeedCommand<T> ||
-                          OneOf<T, CancelEvent, CreateEvent, Block, Unblock, Pause, Resume, Archive,
-                                ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, Amend,
-                                AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry>;
+concept OperatorCommand =
+    (PlacementCommand<T> && !std::same_as<T, Locate>) || FeedCommand<T> ||
+    OneOf<T, CancelEvent, CreateEvent, Block, Unblock, Pause, Resume, Archive, ExportOrders,
+          ReadBlocks, ReserveEvent, RetireEvent, Amend, AddSeats, SetAside, OpenChannel,
+          ErasePayload, AmendEntry, SetList, ExportList, FreezeHolds, ThawHolds, ReadSeat>;
 template <class T>
 concept CatalogueCommand = OneOf<T, ReserveEvent, RetireEvent, AmendEntry, FindEvent, ListEvents,
                                  AddConsumer, DropConsumer, ListConsumers>;

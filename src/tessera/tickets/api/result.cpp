@@ -23,6 +23,10 @@ Revision revision_of(const Result& result) {
           return newest(held.orders);
         else if constexpr (std::same_as<T, ChangePage>)
           return newest(held.changes);
+        else if constexpr (std::same_as<T, OfferPage>)
+          return newest(held.offers);
+        else if constexpr (std::same_as<T, EntryPage>)
+          return newest(held.entries);
         else
           return 0;
       },

@@ -13,6 +13,7 @@
 #include "tessera/tickets/api/placement.h"
 #include "tessera/tickets/api/status.h"
 #include "tessera/tickets/api/types.h"
+#include "tessera/tickets/api/waiting_list.h"
 
 namespace tessera::api {
 
@@ -370,18 +371,113 @@ struct FeedUnread {
   bool operator==(const FeedUnread&) const = default;
 };
 
+// A refusal, with Status::kSoldOut. The bare status comes instead if nothing may return.
+struct SoldOut {
+  uint32_t may_return = 0;  // So many of the places that were asked for are only held.
+  bool operator==(const SoldOut&) const = default;
+};
+
+struct FreezeInfo {
+  bool frozen = false;
+  bool operator==(const FreezeInfo&) const = default;
+};
+
+// Who has a seat. Fields that don't apply are zero.
+struct SeatInfo {
+  SeatNumber seat = 0;
+  SeatState state = SeatState::kFree;  // As the general sale's map shows it.
+  BuyerId buyer = 0;
+  // While it is held.
+  HoldId hold;
+  bool in_package = false;  // The hold is then the series'.
+  UnixMs deadline = 0;
+  // While it is sold.
+  OrderId order = 0;
+  std::string reference;
+  Revision revision = 0;  // The newest.
+  bool operator==(const SeatInfo&) const = default;
+};
+
+// The four after the first follow the fate of the entry's offer.
+enum class EntryState : uint8_t {
+  kWaiting,
+  kOffered,
+  kExpired,
+  kReleased,
+  kPurchased,
+  kLeft,
+  kOverLimit,  // When its turn came, the places would have taken its buyer past a limit.
+};
+
+struct ListEntry {
+  BuyerId buyer = 0;
+  Wanted wanted;
+  EntryState state = EntryState::kWaiting;
+  bool in_draw = false;  // It joined before the draw.
+  // From 1, while it waits. It is 0 until the draw, and may then be a little too high.
+  uint32_t position = 0;
+  std::optional<HoldInfo> hold;  // For kOffered.
+  OrderId order = 0;             // For kPurchased.
+  Revision revision = 0;         // The newest, which has the labels of `wanted`.
+  bool operator==(const ListEntry&) const = default;
+};
+
+// An empty page is the end.
+struct EntryPage {
+  std::vector<ListEntry> entries;
+  uint32_t next = 0;  // For ExportList::after.
+  bool operator==(const EntryPage&) const = default;
+};
+
+struct ListInfo {
+  uint32_t entries = 0;  // Buyers who have ever joined.
+  uint32_t waiting = 0;
+  uint64_t offers = 0;  // Ever made.
+  uint32_t live_offers = 0;
+  uint32_t max_offers = 0;  // 0: no cap.
+  uint64_t cursor = 0;      // The last offer's, or 0.
+  DrawBytes commitment{};
+  std::optional<DrawBytes> secret;  // From the draw on.
+  bool operator==(const ListInfo&) const = default;
+};
+
+// A hold that the list has made, as it is at the time of the read.
+struct Offer {
+  uint64_t hold_number = 0;  // As in Change. It is the offer's cursor.
+  HoldId hold;
+  BuyerId buyer = 0;
+  Wanted wanted;
+  bool in_draw = false;
+  EntryState state = EntryState::kOffered;  // Or kExpired, kReleased or kPurchased.
+  // As in HoldInfo, but zero unless it is kOffered.
+  Places places;
+  Money total = 0;
+  UnixMs deadline = 0;
+  Revision revision = 0;  // The hold's, also once it has ended.
+  bool operator==(const Offer&) const = default;
+};
+
+// Oldest first.
+struct OfferPage {
+  std::vector<Offer> offers;
+  uint64_t next = 0;  // The last offer's cursor. With none, the one asked for.
+  bool operator==(const OfferPage&) const = default;
+};
+
 // The order is the encoding, so new ones go last.
 using Result = std::variant<Status, Conflict, Held, Extended, Purchased, Refunded, Availability,
                             SeatMap, PackedManifest, HoldInfo, Order, BuyerInfo, OrderPage,
                             ChangePage, BlockPage, EventEntry, EventPage, OrderRefunded, Amended,
                             Covered, Elsewhere, Located, Placement, GroupInfo, StepTaken, Unlisted,
-                            PartRefused, OrderChanged, FeedPage, ConsumerList, FeedUnread>;
+                            PartRefused, OrderChanged, FeedPage, ConsumerList, FeedUnread, SoldOut,
+                            FreezeInfo, SeatInfo, ListEntry, EntryPage, ListInfo, OfferPage>;
 
 // The oldest revision whose manifest has all the labels and prices for it.
 Revision revision_of(const Result& result);
 
 inline Status status_of(const Result& result) {
   if (const auto* status = std::get_if<Status>(&result)) return *status;
+  if (std::holds_alternative<SoldOut>(result)) return Status::kSoldOut;
   if (std::holds_alternative<OrderRefunded>(result)) return Status::kOrderRefunded;
   if (const auto* refused = std::get_if<PartRefused>(&result)) return refused->status;
   if (std::holds_alternative<FeedUnread>(result)) return Status::kFeedUnread;

@@ -56,7 +56,13 @@
   X(kCancelled, cancelled, "The event has been cancelled")                                        \
   X(kUnknownConsumer, unknown_consumer, "The feed of orders has no such consumer")                \
   X(kFeedUnread, feed_unread,                                                                     \
-    "A consumer has yet to acknowledge the event's orders; wait for it, or drop it")
+    "A consumer has yet to acknowledge the event's orders; wait for it, or drop it")              \
+  X(kNoWaitingList, no_waiting_list, "The event has no waiting list")                             \
+  X(kNotJoined, not_joined, "The buyer has never joined this waiting list")                       \
+  X(kAlreadyJoined, already_joined,                                                               \
+    "The buyer waits for other places, or has a live offer; leave the list first")                \
+  X(kListFull, list_full, "The waiting list has as many buyers as it may")                        \
+  X(kOthersWaiting, others_waiting, "These places go to the waiting list first; join it")
 
 namespace tessera::api {
 
@@ -66,7 +72,7 @@ enum class Status : uint8_t {
   TESSERA_STATUSES(TESSERA_ENUMERATOR)
 #undef TESSERA_ENUMERATOR
 };
-constexpr size_t kStatusCount = static_cast<size_t>(Status::kFeedUnread) + 1;
+constexpr size_t kStatusCount = static_cast<size_t>(Status::kOthersWaiting) + 1;
 
 // Such as "sold_out". A number outside the enum gives "unrecognised".
 std::string_view name_of(Status status);

@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,15 @@ struct Standing {
   uint16_t pool = 0;
   uint16_t count = 0;
   bool operator==(const Standing&) const = default;
+};
+
+// As in HoldBest.
+struct Best {
+  uint16_t count = 0;
+  std::optional<uint16_t> section;
+  std::optional<uint16_t> tier;
+  bool allow_split = false;
+  bool operator==(const Best&) const = default;
 };
 
 struct Places {

@@ -44,7 +44,8 @@ bool has_labels(const api::Result& result) {
         return !api::OneOf<T, api::Status, api::Extended, api::Purchased, api::Refunded,
                            api::OrderRefunded, api::OrderChanged, api::Amended, api::Covered,
                            api::EventEntry, api::EventPage, api::Placement, api::FeedPage,
-                           api::ConsumerList, api::FeedUnread>;
+                           api::ConsumerList, api::FeedUnread, api::SoldOut, api::FreezeInfo,
+                           api::ListInfo>;
       },
       result);
 }

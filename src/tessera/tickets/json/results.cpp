@@ -356,7 +356,10 @@ class ResultWriter {
   }
 
   // These stay inside the clients and the replicas.
-  template <api::OneOf<api::Elsewhere, api::Located, api::GroupInfo, api::StepTaken> T>
+  template <api::OneOf<api::Elsewhere, api::Located, api::GroupInfo, api::StepTaken, api::SoldOut,
+                       api::FreezeInfo, api::SeatInfo, api::ListEntry, api::EntryPage,
+                       api::ListInfo, api::OfferPage>
+                T>
   void operator()(Writer& /*out*/, const T& /*result*/) const {}
 
  private:

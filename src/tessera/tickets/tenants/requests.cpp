@@ -14,9 +14,12 @@ using api::Status;
 namespace {
 
 template <class T>
-concept OwnWrite = !api::ReadCommand<T> && !api::PlacementCommand<T>;
+concept Unbuilt = api::ListCommand<T> ||
+    api::OneOf<T, api::FreezeHolds, api::ThawHolds, api::ReadFreeze, api::ReadSeat>;
 template <class T>
-concept OwnRead = api::ReadCommand<T> && !api::PlacementCommand<T>;
+concept OwnWrite = !Unbuilt<T> && !api::ReadCommand<T> && !api::PlacementCommand<T>;
+template <class T>
+concept OwnRead = !Unbuilt<T> && api::ReadCommand<T> && !api::PlacementCommand<T>;
 
 // Null unless it is what a series is created with.
 std::shared_ptr<const inventory::Layout> series_layout(ByteView packed_manifest) {

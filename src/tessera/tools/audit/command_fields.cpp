@@ -242,6 +242,24 @@ void put(Object& out, const api::Acknowledge& command) {
          {"through", std::to_string(command.through)}};
 }
 
+void put(Object& out, const api::JoinList& command) {
+  const auto& [best, standing] = command.wanted;
+  out["buyer"] = std::to_string(command.buyer);
+  if (best.count > 0) out["count"] = best.count;
+  put_given(out, "section", best.section);
+  put_given(out, "tier", best.tier);
+  if (best.allow_split) out["allow_split"] = true;
+  put(out, standing);
+}
+
+void put(Object& out, const api::LeaveList& command) {
+  out["buyer"] = std::to_string(command.buyer);
+}
+
+void put(Object& out, const api::SetList& command) {
+  put_given(out, "max_offers", command.max_offers);
+}
+
 void put(Object& out, const api::RetireEvent& command) {
   out["event"] = json::event_text(command.event);
 }

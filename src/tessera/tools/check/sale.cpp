@@ -50,7 +50,9 @@ Result Sale::apply(const api::Command& command, const Circumstances& circumstanc
   Result result = std::visit(
       [this]<class T>(const T& typed) -> Result {
         if constexpr (api::CatalogueCommand<T> || api::PlacementCommand<T> || api::FeedCommand<T> ||
-                      std::same_as<T, api::CreateEvent>) {
+                      api::ListCommand<T> ||
+                      api::OneOf<T, api::CreateEvent, api::FreezeHolds, api::ThawHolds,
+                                 api::ReadFreeze, api::ReadSeat>) {
           return Status::kInvalid;
         } else {
           return run(typed);
