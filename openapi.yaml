@@ -203,6 +203,104 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Purchased"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/events/{event}/waiting-list:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: joinWaitingList
+      tags: [sale]
+      summary: Put a buyer in line for the best seats, or for standing places
+      description: >
+        Give `best` or `standing`. A buyer has one entry. Those who join before the opening are
+        ordered by a draw, and later ones by arrival.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [buyer]
+              additionalProperties: false
+              properties:
+                buyer:
+                  anyOf:
+                    - $ref: "#/components/schemas/Decimal"
+                    - {type: integer, minimum: 0, maximum: 9007199254740991}
+                best: {$ref: "#/components/schemas/Best"}
+                standing: {$ref: "#/components/schemas/StandingCount"}
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
+      responses:
+        "201": {$ref: "#/components/responses/Entry"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getWaitingList
+      tags: [reads]
+      summary: Read the list's length, its cap and its draw
+      responses:
+        "200": {$ref: "#/components/responses/WaitingList"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/waiting-list/{buyer}:
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Buyer"]
+    get:
+      operationId: getEntry
+      tags: [reads]
+      summary: Read a buyer's place in line, or offer
+      responses:
+        "200": {$ref: "#/components/responses/Entry"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/waiting-list/{buyer}/leave:
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Buyer"]
+    post:
+      operationId: leaveWaitingList
+      tags: [sale]
+      summary: Take a buyer out of line, and release any live offer
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody: {$ref: "#/components/requestBodies/PayloadOnly"}
+      responses:
+        "200": {$ref: "#/components/responses/Entry"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/offers:
+    parameters: [$ref: "#/components/parameters/Event"]
+    get:
+      operationId: listOffers
+      tags: [reads]
+      summary: Read the holds that the waiting list has made, oldest first
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
+      responses:
+        "200":
+          description: Pass `next` as `after` to go on
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [offers, next]
+                properties:
+                  offers: {type: array, items: {$ref: "#/components/schemas/Offer"}}
+                  next: {$ref: "#/components/schemas/Decimal"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/offers/stream:
+    parameters: [$ref: "#/components/parameters/Event"]
+    get:
+      operationId: streamOffers
+      tags: [reads]
+      summary: Follow offers as server-sent events
+      description: It starts after `Last-Event-ID`, or else after `after`, or else at the first offer.
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: Last-Event-ID, in: header, schema: {$ref: "#/components/schemas/Decimal"}}
+      responses:
+        "200":
+          description: As the stream of changes, but each message's `data` is an Offer. Each comes once.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/events/{event}/orders/{order}/refund:
     parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Order"]
     post:
@@ -308,9 +406,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/events/{event}/buyers/{buyer}:
-    parameters:
-      - $ref: "#/components/parameters/Event"
-      - {name: buyer, in: path, required: true, schema: {$ref: "#/components/schemas/Decimal"}}
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Buyer"]
     get:
       operationId: getBuyer
       tags: [reads]
@@ -646,7 +742,7 @@ paths:
       tags: [operator]
       security: [operator: []]
       summary: Change the terms, prices or expected demand
-      description: It changes only what is given. Live holds keep their prices and deadlines.
+      description: It changes only what is given. Live holds keep their prices and deadlines, but a higher `max_hold_ms` lets them be extended further.
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
@@ -952,6 +1048,125 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/PayloadOnly"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/freeze:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: freezeHolds
+      tags: [operator]
+      security: [operator: []]
+      summary: Stop the event's holds from ageing, as while payments are down
+      description: It covers the whole of a series. New holds and offers are still made, unless you pause too.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody: {$ref: "#/components/requestBodies/PayloadOnly"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getFreeze
+      tags: [reads]
+      summary: See whether the event's holds are frozen
+      responses:
+        "200":
+          description: While they are, none expires
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [frozen]
+                properties:
+                  frozen: {type: boolean}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/thaw:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: thawHolds
+      tags: [operator]
+      security: [operator: []]
+      summary: Let holds age again, each with the time that it had left
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody: {$ref: "#/components/requestBodies/PayloadOnly"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/set-waiting-list:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: setWaitingList
+      tags: [operator]
+      security: [operator: []]
+      summary: Give the event a waiting list, for good, or change its cap on offers
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                max_offers: {type: integer, minimum: 0, description: That may be live at once. 0 is no cap. Without it the cap stays}
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
+      responses:
+        "200": {$ref: "#/components/responses/WaitingList"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/entries:
+    parameters: [$ref: "#/components/parameters/Event"]
+    get:
+      operationId: exportEntries
+      tags: [operator]
+      security: [operator: []]
+      summary: Export the waiting list, in the order in which buyers first joined
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
+      responses:
+        "200":
+          description: Pass `next` as `after` to go on. An empty page is the end.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [entries, next]
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+                  next: {$ref: "#/components/schemas/Decimal"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/seat:
+    parameters: [$ref: "#/components/parameters/Event"]
+    get:
+      operationId: getSeat
+      tags: [operator]
+      security: [operator: []]
+      summary: See which hold or order has a seat
+      parameters:
+        - {name: section, in: query, required: true, schema: {type: string}}
+        - {name: row, in: query, required: true, schema: {type: string}}
+        - {name: seat, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: A held seat has a buyer and a hold, and a sold one a buyer and an order
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [section, row, seat, state]
+                properties:
+                  section: {type: string}
+                  row: {type: string}
+                  seat: {type: string}
+                  state: {type: string, enum: [free, held, sold, blocked]}
+                  buyer: {$ref: "#/components/schemas/Decimal"}
+                  hold: {$ref: "#/components/schemas/HoldId"}
+                  in_package: {type: boolean, description: The hold is then the series'}
+                  expires_at: {$ref: "#/components/schemas/Expiry"}
+                  order: {$ref: "#/components/schemas/OrderId"}
+                  reference: {type: string}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/events/{event}/cancel:
@@ -1265,6 +1480,7 @@ components:
         The event's name or ID. If an archived event had the name before, archiving and cancelling need the ID, and so
         does any request with a key, a cursor or an order's number.
       schema: {type: string}
+    Buyer: {name: buyer, in: path, required: true, schema: {$ref: "#/components/schemas/Decimal"}}
     Channel: {name: channel, in: path, required: true, schema: {type: string, maxLength: 64}}
     Consumer: {name: consumer, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9_-]{1,64}$"}}
     Hold: {name: hold, in: path, required: true, schema: {$ref: "#/components/schemas/HoldId"}}
@@ -1328,6 +1544,28 @@ components:
         application/json:
           schema:
             allOf: [$ref: "#/components/schemas/Answer", $ref: "#/components/schemas/Order"]
+    Entry:
+      description: The buyer's entry
+      content:
+        application/json:
+          schema:
+            allOf: [$ref: "#/components/schemas/Answer", $ref: "#/components/schemas/Entry"]
+    WaitingList:
+      description: The list
+      content:
+        application/json:
+          schema:
+            allOf: [$ref: "#/components/schemas/Answer"]
+            required: [entries, waiting, offers, live_offers, max_offers, cursor, commitment]
+            properties:
+              entries: {type: integer, description: Buyers who have ever joined}
+              waiting: {type: integer}
+              offers: {type: integer, description: Ever made}
+              live_offers: {type: integer}
+              max_offers: {type: integer, description: 0 is no cap}
+              cursor: {$ref: "#/components/schemas/Decimal", description: The last offer's}
+              commitment: {type: string, description: The SHA-256 of the secret}
+              secret: {type: string, description: It decides the draw. Absent until then}
     Covered:
       description: Done. A block of free `seats` alone has no counts.
       content:
@@ -1454,7 +1692,7 @@ components:
       format: date-time
       description: >-
         The hold's earliest end. It ends later by any outage of over 5 s, and by any time for which a
-        move has frozen its event. A step of the cluster's clocks by over 5 s takes this time along.
+        move or an operator has frozen it. A step of the cluster's clocks by over 5 s takes this time along.
     TimeOrNone:
       description: With `none` an event has no such limit, and a channel has the event's
       anyOf: [$ref: "#/components/schemas/Time", {type: string, enum: [none]}]
@@ -1519,6 +1757,7 @@ components:
                  not_in_series, over_series_limit, other_venue, dates_live, other_buyer,
                  cancelled,
                  unknown_consumer, feed_unread,
+                 no_waiting_list, not_joined, already_joined, list_full, others_waiting,
                  invalid_manifest, unauthorized, no_such_path, wrong_method, malformed_http,
                  head_too_large, body_too_large, too_slow, too_many_connections, overloaded,
                  payload_damaged,
@@ -1537,6 +1776,7 @@ components:
           type: array
           description: For `conflict`, every named seat that was not available
           items: {$ref: "#/components/schemas/Seat"}
+        may_return: {type: integer, description: "For `sold_out`, how many of the places asked for are only held. Absent if none"}
         consumer: {type: string, description: For `feed_unread`}
         seats_not_listed:
           type: integer
@@ -1730,6 +1970,39 @@ components:
         hold: {$ref: "#/components/schemas/HoldId"}
         buyer: {$ref: "#/components/schemas/Decimal"}
         expires_at: {$ref: "#/components/schemas/Expiry"}
+    Wanted:
+      type: object
+      description: What an entry of a waiting list asks for
+      properties:
+        best: {$ref: "#/components/schemas/Best"}
+        standing: {$ref: "#/components/schemas/StandingCount"}
+    InLine:
+      type: object
+      required: [buyer, state, in_draw, wanted]
+      properties:
+        buyer: {$ref: "#/components/schemas/Decimal"}
+        state:
+          type: string
+          enum: [waiting, offered, expired, released, purchased, left, over_limit]
+          description: At the time of the read. Only `offered` comes with places, `total` and `expires_at`
+        in_draw: {type: boolean, description: The buyer joined before the draw}
+        wanted: {$ref: "#/components/schemas/Wanted"}
+        hold: {$ref: "#/components/schemas/HoldId"}
+        seats: {type: array, items: {$ref: "#/components/schemas/Seat"}}
+        standing: {$ref: "#/components/schemas/Standing"}
+        total: {$ref: "#/components/schemas/Money"}
+        expires_at: {$ref: "#/components/schemas/Expiry"}
+    Entry:
+      allOf: [$ref: "#/components/schemas/InLine"]
+      properties:
+        place_in_line: {type: integer, description: "From 1, while it waits after the draw. It may be a little too high"}
+        order: {$ref: "#/components/schemas/OrderId", description: For `purchased`}
+    Offer:
+      description: A hold that the waiting list has made
+      allOf: [$ref: "#/components/schemas/InLine"]
+      required: [cursor, hold]
+      properties:
+        cursor: {$ref: "#/components/schemas/Decimal", description: It is also the hold's `hold_number` in the changes}
     Purchased:
       allOf: [$ref: "#/components/schemas/Answer"]
       required: [order, total]
@@ -1785,7 +2058,7 @@ components:
           description: Ties together the changes of one hold
         returned_ms:
           type: integer
-          description: Every live hold's deadline is this much later, after an outage, a move or a step of the clocks
+          description: Every live hold's deadline is this much later, after an outage, a move, a freeze or a step of the clocks
         rewound_ms:
           type: integer
           description: The clocks were set back this far, and every live hold's deadline with them

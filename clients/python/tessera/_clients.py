@@ -59,6 +59,12 @@ class Client(BaseClient, Blocking):
         thread = self._thread()
         yield from thread.iterate(Follower(thread.engine).changes(event, after))
 
+    def follow_offers(self, event: str, *,
+                      after: api.Decimal | int | None = None) -> Generator[api.Offer, None, None]:
+        """Each offer after the cursor `after`, or else from the list's first, once, in order."""
+        thread = self._thread()
+        yield from thread.iterate(Follower(thread.engine).offers(event, after))
+
     def follow_seat_map(self, event: str) -> Generator[LiveMap, None, None]:
         """The event's map as it is now, and a new one whenever changes have arrived."""
         thread = self._thread()
@@ -102,6 +108,11 @@ class AsyncClient(BaseClient, Awaiting):
                        after: api.Decimal | int | None = None) -> AsyncGenerator[api.Change, None]:
         """Each change after the cursor `after`, or else from the loop's start, once, in order."""
         return flatten(Follower(self._engine()).changes(event, after))
+
+    def follow_offers(self, event: str, *,
+                      after: api.Decimal | int | None = None) -> AsyncGenerator[api.Offer, None]:
+        """Each offer after the cursor `after`, or else from the list's first, once, in order."""
+        return flatten(Follower(self._engine()).offers(event, after))
 
     def follow_seat_map(self, event: str) -> AsyncGenerator[LiveMap, None]:
         """The event's map as it is now, and a new one whenever changes have arrived."""

@@ -1,10 +1,11 @@
-"""Follows an event's changes from gateway to gateway, without a gap or a repeat."""
+"""Follows an event's changes or offers from gateway to gateway, without a gap or a repeat."""
 
 import asyncio
 import json
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from time import monotonic
+from typing import Any
 
 from . import api
 from ._call import is_passing, pause_s
@@ -17,8 +18,9 @@ from ._seat_map import LiveMap, advance
 
 # A gateway writes to a quiet stream every 5 s, but may wait as long again for a silent group.
 SILENCE_S = 12
-STREAM = Route("follow_changes", "GET", ["/v1/events/", "/changes/stream"], ["after"], body="",
-               parts=[], keyed=False, batched=False)
+CHANGES, OFFERS = (Route(f"follow_{feed}", "GET", ["/v1/events/", f"/{feed}/stream"], ["after"],
+                         body="", parts=[], keyed=False, batched=False)
+                   for feed in ("changes", "offers"))
 
 
 class Follower(api.Operations, Awaiting):
@@ -28,13 +30,26 @@ class Follower(api.Operations, Awaiting):
         self._engine = engine
         self._call = engine.ask
 
-    async def changes(self, event: str, after: object) -> AsyncGenerator[list[api.Change], None]:
+    def changes(self, event: str, after: object) -> AsyncGenerator[list[api.Change], None]:
+        return self._pages(CHANGES, event, after)
+
+    def offers(self, event: str, after: object) -> AsyncGenerator[list[api.Offer], None]:
+        return self._pages(OFFERS, event, after)
+
+    async def _start(self, feed: Route, event: str) -> tuple[str, object]:
+        """The event's ID, since a cursor must not follow its name to another, and the cursor."""
+        if feed is OFFERS:
+            return (await self.get_waiting_list(event))["event"], 0
+        now = await self.get_seat_map(event)
+        return now["event"], now["cursor"]
+
+    async def _pages(self, feed: Route, event: str,
+                     after: object) -> AsyncGenerator[list[Any], None]:
         if after is None:
-            now = await self.get_seat_map(event)
-            event, after = now["event"], now["cursor"]
+            event, after = await self._start(feed, event)
         failing_since, tries = 0.0, 0
         while not self._engine.closing:
-            request: Request[None] = Request(STREAM, [event], {"after": after})
+            request: Request[None] = Request(feed, [event], {"after": after})
             gateway = self._engine.gateway_for(request.home)
             problem = None
             try:
@@ -56,7 +71,7 @@ class Follower(api.Operations, Awaiting):
             failing_since = failing_since or monotonic()
             is_late = monotonic() > failing_since + self._engine.settings.timeout
             if is_late or not is_passing(problem):
-                raise NotDone(STREAM.name, problem)
+                raise NotDone(feed.name, problem)
             tries += 1
             await asyncio.sleep(pause_s(tries))
 

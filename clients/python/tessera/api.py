@@ -44,6 +44,7 @@ Problem = TypedDict("Problem", {
         "holds_live", "orders_unseen", "unknown_channel", "mismatch", "too_many", "name_reused",
         "group_closed", "payloads_unseen", "not_in_series", "over_series_limit", "other_venue",
         "dates_live", "other_buyer", "cancelled", "unknown_consumer", "feed_unread",
+        "no_waiting_list", "not_joined", "already_joined", "list_full", "others_waiting",
         "invalid_manifest", "unauthorized", "no_such_path", "wrong_method", "malformed_http",
         "head_too_large", "body_too_large", "too_slow", "too_many_connections", "overloaded",
         "payload_damaged", "length_required", "timed_out", "unreachable", "internal_error"],
@@ -60,6 +61,8 @@ Problem = TypedDict("Problem", {
     "part": NotRequired[EventId],
     # For `conflict`, every named seat that was not available
     "seats": NotRequired[list[Seat]],
+    # For `sold_out`, how many of the places asked for are only held. Absent if none
+    "may_return": NotRequired[int],
     # For `feed_unread`
     "consumer": NotRequired[str],
     # For `mismatch`, how many of the event's seats a whole venue lacks
@@ -105,7 +108,7 @@ Standing = TypedDict("Standing", {
 # It can't be guessed. Whoever has it can buy or release the hold.
 HoldId = str
 # The hold's earliest end. It ends later by any outage of over 5 s, and by any time for which a move
-# has frozen its event. A step of the cluster's clocks by over 5 s takes this time along.
+# or an operator has frozen it. A step of the cluster's clocks by over 5 s takes this time along.
 Expiry = str
 Held = TypedDict("Held", {
     "event": NotRequired[EventId],
@@ -209,6 +212,87 @@ Answer = TypedDict("Answer", {
     "position": Decimal,
     # The log's time, by which holds expire
     "time": Time,
+})
+# What an entry of a waiting list asks for
+Wanted = TypedDict("Wanted", {
+    "best": NotRequired[Best],
+    "standing": NotRequired[StandingCount],
+})
+EntryAnswer = TypedDict("EntryAnswer", {
+    "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
+    # The request's place in the log. It orders all the requests of an event.
+    "position": Decimal,
+    # The log's time, by which holds expire
+    "time": Time,
+    "buyer": Decimal,
+    # At the time of the read. Only `offered` comes with places, `total` and `expires_at`
+    "state": Literal["waiting", "offered", "expired", "released", "purchased", "left",
+        "over_limit"],
+    # The buyer joined before the draw
+    "in_draw": bool,
+    "wanted": Wanted,
+    "hold": NotRequired[HoldId],
+    "seats": NotRequired[list[Seat]],
+    "standing": NotRequired[Standing],
+    "total": NotRequired[Money],
+    "expires_at": NotRequired[Expiry],
+    # From 1, while it waits after the draw. It may be a little too high
+    "place_in_line": NotRequired[int],
+    # For `purchased`
+    "order": NotRequired[OrderId],
+})
+WaitingListAnswer = TypedDict("WaitingListAnswer", {
+    "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
+    # The request's place in the log. It orders all the requests of an event.
+    "position": Decimal,
+    # The log's time, by which holds expire
+    "time": Time,
+    # Buyers who have ever joined
+    "entries": int,
+    "waiting": int,
+    # Ever made
+    "offers": int,
+    "live_offers": int,
+    # 0 is no cap
+    "max_offers": int,
+    # The last offer's
+    "cursor": Decimal,
+    # The SHA-256 of the secret
+    "commitment": str,
+    # It decides the draw. Absent until then
+    "secret": NotRequired[str],
+})
+# A hold that the waiting list has made
+Offer = TypedDict("Offer", {
+    "buyer": Decimal,
+    # At the time of the read. Only `offered` comes with places, `total` and `expires_at`
+    "state": Literal["waiting", "offered", "expired", "released", "purchased", "left",
+        "over_limit"],
+    # The buyer joined before the draw
+    "in_draw": bool,
+    "wanted": Wanted,
+    "hold": HoldId,
+    "seats": NotRequired[list[Seat]],
+    "standing": NotRequired[Standing],
+    "total": NotRequired[Money],
+    "expires_at": NotRequired[Expiry],
+    # It is also the hold's `hold_number` in the changes
+    "cursor": Decimal,
+})
+ListOffersAnswer = TypedDict("ListOffersAnswer", {
+    "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
+    # The request's place in the log. It orders all the requests of an event.
+    "position": Decimal,
+    # The log's time, by which holds expire
+    "time": Time,
+    "offers": list[Offer],
+    "next": Decimal,
 })
 RefundOrderAnswer = TypedDict("RefundOrderAnswer", {
     "event": NotRequired[EventId],
@@ -460,7 +544,8 @@ Change = TypedDict("Change", {
     "standing": NotRequired[Standing],
     # Ties together the changes of one hold
     "hold_number": NotRequired[Decimal],
-    # Every live hold's deadline is this much later, after an outage, a move or a step of the clocks
+    # Every live hold's deadline is this much later, after an outage, a move, a freeze or a step of
+    # the clocks
     "returned_ms": NotRequired[int],
     # The clocks were set back this far, and every live hold's deadline with them
     "rewound_ms": NotRequired[int],
@@ -638,6 +723,65 @@ ListBlocksAnswer = TypedDict("ListBlocksAnswer", {
     "pools": list[ListBlocksAnswerPoolsItem],
     "blocks": list[ListBlocksAnswerBlocksItem],
     "next": NotRequired[Decimal],
+})
+GetFreezeAnswer = TypedDict("GetFreezeAnswer", {
+    "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
+    # The request's place in the log. It orders all the requests of an event.
+    "position": Decimal,
+    # The log's time, by which holds expire
+    "time": Time,
+    "frozen": bool,
+})
+Entry = TypedDict("Entry", {
+    "buyer": Decimal,
+    # At the time of the read. Only `offered` comes with places, `total` and `expires_at`
+    "state": Literal["waiting", "offered", "expired", "released", "purchased", "left",
+        "over_limit"],
+    # The buyer joined before the draw
+    "in_draw": bool,
+    "wanted": Wanted,
+    "hold": NotRequired[HoldId],
+    "seats": NotRequired[list[Seat]],
+    "standing": NotRequired[Standing],
+    "total": NotRequired[Money],
+    "expires_at": NotRequired[Expiry],
+    # From 1, while it waits after the draw. It may be a little too high
+    "place_in_line": NotRequired[int],
+    # For `purchased`
+    "order": NotRequired[OrderId],
+})
+ExportEntriesAnswer = TypedDict("ExportEntriesAnswer", {
+    "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
+    # The request's place in the log. It orders all the requests of an event.
+    "position": Decimal,
+    # The log's time, by which holds expire
+    "time": Time,
+    "entries": list[Entry],
+    "next": Decimal,
+})
+GetSeatAnswer = TypedDict("GetSeatAnswer", {
+    "event": NotRequired[EventId],
+    # If the event is a date
+    "series": NotRequired[EventId],
+    # The request's place in the log. It orders all the requests of an event.
+    "position": Decimal,
+    # The log's time, by which holds expire
+    "time": Time,
+    "section": str,
+    "row": str,
+    "seat": str,
+    "state": Literal["free", "held", "sold", "blocked"],
+    "buyer": NotRequired[Decimal],
+    "hold": NotRequired[HoldId],
+    # The hold is then the series'
+    "in_package": NotRequired[bool],
+    "expires_at": NotRequired[Expiry],
+    "order": NotRequired[OrderId],
+    "reference": NotRequired[str],
 })
 CancelEventAnswer = TypedDict("CancelEventAnswer", {
     "event": NotRequired[EventId],
@@ -839,6 +983,17 @@ _release_hold = Route(name='release_hold', method='POST', path=['/v1/events/', '
     batched=True)
 _purchase_hold = Route(name='purchase_hold', method='POST', path=['/v1/events/', '/holds/',
     '/purchase'], query=[], body='application/json', parts=[], keyed=True, batched=True)
+_join_waiting_list = Route(name='join_waiting_list', method='POST', path=['/v1/events/',
+    '/waiting-list'], query=[], body='application/json', parts=[], keyed=True, batched=True)
+_get_waiting_list = Route(name='get_waiting_list', method='GET', path=['/v1/events/',
+    '/waiting-list'], query=[], body='', parts=[], keyed=False, batched=True)
+_get_entry = Route(name='get_entry', method='GET', path=['/v1/events/', '/waiting-list/', ''],
+    query=[], body='', parts=[], keyed=False, batched=True)
+_leave_waiting_list = Route(name='leave_waiting_list', method='POST', path=['/v1/events/',
+    '/waiting-list/', '/leave'], query=[], body='application/json', parts=[], keyed=True,
+    batched=True)
+_list_offers = Route(name='list_offers', method='GET', path=['/v1/events/', '/offers'],
+    query=['after', 'limit'], body='', parts=[], keyed=False, batched=False)
 _refund_order = Route(name='refund_order', method='POST', path=['/v1/events/', '/orders/',
     '/refund'], query=[], body='application/json', parts=['seats', 'standing'], keyed=True,
     batched=True)
@@ -910,6 +1065,18 @@ _pause_sale = Route(name='pause_sale', method='POST', path=['/v1/events/', '/pau
     body='application/json', parts=[], keyed=True, batched=True)
 _resume_sale = Route(name='resume_sale', method='POST', path=['/v1/events/', '/resume'], query=[],
     body='application/json', parts=[], keyed=True, batched=True)
+_freeze_holds = Route(name='freeze_holds', method='POST', path=['/v1/events/', '/freeze'], query=[],
+    body='application/json', parts=[], keyed=True, batched=True)
+_get_freeze = Route(name='get_freeze', method='GET', path=['/v1/events/', '/freeze'], query=[],
+    body='', parts=[], keyed=False, batched=True)
+_thaw_holds = Route(name='thaw_holds', method='POST', path=['/v1/events/', '/thaw'], query=[],
+    body='application/json', parts=[], keyed=True, batched=True)
+_set_waiting_list = Route(name='set_waiting_list', method='POST', path=['/v1/events/',
+    '/set-waiting-list'], query=[], body='application/json', parts=[], keyed=True, batched=True)
+_export_entries = Route(name='export_entries', method='GET', path=['/v1/events/', '/entries'],
+    query=['after', 'limit'], body='', parts=[], keyed=False, batched=False)
+_get_seat = Route(name='get_seat', method='GET', path=['/v1/events/', '/seat'], query=['section',
+    'row', 'seat'], body='', parts=[], keyed=False, batched=False)
 _cancel_event = Route(name='cancel_event', method='POST', path=['/v1/events/', '/cancel'], query=[],
     body='application/json', parts=[], keyed=True, batched=True)
 _archive_event = Route(name='archive_event', method='POST', path=['/v1/events/', '/archive'],
@@ -998,6 +1165,49 @@ class Operations:
         and what has been refunded of it. If that is all of it, the answer is `order_refunded`."""
         return Request(_purchase_hold, [event, hold], {"reference": reference, "payload": payload,
             "payload_base64": payload_base64}, timeout, key)
+
+    @operation
+    def join_waiting_list(
+        self, event: str, *, buyer: Decimal | int, best: Best = ABSENT, standing: StandingCount =
+        ABSENT, payload: Payload = ABSENT, payload_base64: PayloadBase64 = ABSENT, key: str | None =
+        None, timeout: float | None = None
+    ) -> Request[EntryAnswer]:
+        """Put a buyer in line for the best seats, or for standing places. Give `best` or
+        `standing`. A buyer has one entry. Those who join before the opening are ordered by a draw,
+        and later ones by arrival."""
+        return Request(_join_waiting_list, [event], {"buyer": buyer, "best": best, "standing":
+            standing, "payload": payload, "payload_base64": payload_base64}, timeout, key)
+
+    @operation
+    def get_waiting_list(
+        self, event: str, *, timeout: float | None = None
+    ) -> Request[WaitingListAnswer]:
+        """Read the list's length, its cap and its draw."""
+        return Request(_get_waiting_list, [event], {}, timeout)
+
+    @operation
+    def get_entry(
+        self, event: str, buyer: Decimal | int, *, timeout: float | None = None
+    ) -> Request[EntryAnswer]:
+        """Read a buyer's place in line, or offer."""
+        return Request(_get_entry, [event, buyer], {}, timeout)
+
+    @operation
+    def leave_waiting_list(
+        self, event: str, buyer: Decimal | int, *, payload: Payload = ABSENT, payload_base64:
+        PayloadBase64 = ABSENT, key: str | None = None, timeout: float | None = None
+    ) -> Request[EntryAnswer]:
+        """Take a buyer out of line, and release any live offer."""
+        return Request(_leave_waiting_list, [event, buyer], {"payload": payload, "payload_base64":
+            payload_base64}, timeout, key)
+
+    @operation
+    def list_offers(
+        self, event: str, *, after: Decimal | int = ABSENT, limit: int = ABSENT, timeout: float |
+        None = None
+    ) -> Request[ListOffersAnswer]:
+        """Read the holds that the waiting list has made, oldest first."""
+        return Request(_list_offers, [event], {"after": after, "limit": limit}, timeout)
 
     @operation
     def refund_order(
@@ -1171,7 +1381,8 @@ class Operations:
         timeout: float | None = None
     ) -> Request[Amended]:
         """Change the terms, prices or expected demand. It changes only what is given. Live holds
-        keep their prices and deadlines."""
+        keep their prices and deadlines, but a higher `max_hold_ms` lets them be extended
+        further."""
         return Request(_amend_event, [event], {"payload": payload, "payload_base64": payload_base64,
             "opens_at": opens_at, "closes_at": closes_at, "hold_ms": hold_ms, "max_hold_ms":
             max_hold_ms, "max_per_buyer": max_per_buyer, "expected_demand": expected_demand,
@@ -1317,6 +1528,56 @@ class Operations:
         """Allow new holds again."""
         return Request(_resume_sale, [event], {"payload": payload, "payload_base64":
             payload_base64}, timeout, key)
+
+    @operation
+    def freeze_holds(
+        self, event: str, *, payload: Payload = ABSENT, payload_base64: PayloadBase64 = ABSENT, key:
+        str | None = None, timeout: float | None = None
+    ) -> Request[Answer]:
+        """Stop the event's holds from ageing, as while payments are down. It covers the whole of a
+        series. New holds and offers are still made, unless you pause too."""
+        return Request(_freeze_holds, [event], {"payload": payload, "payload_base64":
+            payload_base64}, timeout, key)
+
+    @operation
+    def get_freeze(
+        self, event: str, *, timeout: float | None = None
+    ) -> Request[GetFreezeAnswer]:
+        """See whether the event's holds are frozen."""
+        return Request(_get_freeze, [event], {}, timeout)
+
+    @operation
+    def thaw_holds(
+        self, event: str, *, payload: Payload = ABSENT, payload_base64: PayloadBase64 = ABSENT, key:
+        str | None = None, timeout: float | None = None
+    ) -> Request[Answer]:
+        """Let holds age again, each with the time that it had left."""
+        return Request(_thaw_holds, [event], {"payload": payload, "payload_base64": payload_base64},
+            timeout, key)
+
+    @operation
+    def set_waiting_list(
+        self, event: str, *, max_offers: int = ABSENT, payload: Payload = ABSENT, payload_base64:
+        PayloadBase64 = ABSENT, key: str | None = None, timeout: float | None = None
+    ) -> Request[WaitingListAnswer]:
+        """Give the event a waiting list, for good, or change its cap on offers."""
+        return Request(_set_waiting_list, [event], {"max_offers": max_offers, "payload": payload,
+            "payload_base64": payload_base64}, timeout, key)
+
+    @operation
+    def export_entries(
+        self, event: str, *, after: Decimal | int = ABSENT, limit: int = ABSENT, timeout: float |
+        None = None
+    ) -> Request[ExportEntriesAnswer]:
+        """Export the waiting list, in the order in which buyers first joined."""
+        return Request(_export_entries, [event], {"after": after, "limit": limit}, timeout)
+
+    @operation
+    def get_seat(
+        self, event: str, *, section: str, row: str, seat: str, timeout: float | None = None
+    ) -> Request[GetSeatAnswer]:
+        """See which hold or order has a seat."""
+        return Request(_get_seat, [event], {"section": section, "row": row, "seat": seat}, timeout)
 
     @operation
     def cancel_event(

@@ -39,7 +39,8 @@ export interface Problem {
     "no_seats" | "order_refunded" | "placed_otherwise" | "sale_open" | "holds_live" |
     "orders_unseen" | "unknown_channel" | "mismatch" | "too_many" | "name_reused" | "group_closed" |
     "payloads_unseen" | "not_in_series" | "over_series_limit" | "other_venue" | "dates_live" |
-    "other_buyer" | "cancelled" | "unknown_consumer" | "feed_unread" | "invalid_manifest" |
+    "other_buyer" | "cancelled" | "unknown_consumer" | "feed_unread" | "no_waiting_list" |
+    "not_joined" | "already_joined" | "list_full" | "others_waiting" | "invalid_manifest" |
     "unauthorized" | "no_such_path" | "wrong_method" | "malformed_http" | "head_too_large" |
     "body_too_large" | "too_slow" | "too_many_connections" | "overloaded" | "payload_damaged" |
     "length_required" | "timed_out" | "unreachable" | "internal_error";
@@ -56,6 +57,8 @@ export interface Problem {
   part?: EventId;
   /** For `conflict`, every named seat that was not available */
   seats?: Array<Seat>;
+  /** For `sold_out`, how many of the places asked for are only held. Absent if none */
+  may_return?: number;
   /** For `feed_unread` */
   consumer?: string;
   /** For `mismatch`, how many of the event's seats a whole venue lacks */
@@ -101,7 +104,8 @@ export interface Standing {
 /** It can't be guessed. Whoever has it can buy or release the hold. */
 export type HoldId = string;
 /** The hold's earliest end. It ends later by any outage of over 5 s, and by any time for which a
- * move has frozen its event. A step of the cluster's clocks by over 5 s takes this time along. */
+ * move or an operator has frozen it. A step of the cluster's clocks by over 5 s takes this time
+ * along. */
 export type Expiry = string;
 export interface Held {
   event?: EventId;
@@ -205,6 +209,85 @@ export interface Answer {
   position: Decimal;
   /** The log's time, by which holds expire */
   time: Time;
+}
+/** What an entry of a waiting list asks for */
+export interface Wanted {
+  best?: Best;
+  standing?: StandingCount;
+}
+export interface EntryAnswer {
+  event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
+  /** The request's place in the log. It orders all the requests of an event. */
+  position: Decimal;
+  /** The log's time, by which holds expire */
+  time: Time;
+  buyer: Decimal;
+  /** At the time of the read. Only `offered` comes with places, `total` and `expires_at` */
+  state: "waiting" | "offered" | "expired" | "released" | "purchased" | "left" | "over_limit";
+  /** The buyer joined before the draw */
+  in_draw: boolean;
+  wanted: Wanted;
+  hold?: HoldId;
+  seats?: Array<Seat>;
+  standing?: Standing;
+  total?: Money;
+  expires_at?: Expiry;
+  /** From 1, while it waits after the draw. It may be a little too high */
+  place_in_line?: number;
+  /** For `purchased` */
+  order?: OrderId;
+}
+export interface WaitingListAnswer {
+  event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
+  /** The request's place in the log. It orders all the requests of an event. */
+  position: Decimal;
+  /** The log's time, by which holds expire */
+  time: Time;
+  /** Buyers who have ever joined */
+  entries: number;
+  waiting: number;
+  /** Ever made */
+  offers: number;
+  live_offers: number;
+  /** 0 is no cap */
+  max_offers: number;
+  /** The last offer's */
+  cursor: Decimal;
+  /** The SHA-256 of the secret */
+  commitment: string;
+  /** It decides the draw. Absent until then */
+  secret?: string;
+}
+/** A hold that the waiting list has made */
+export interface Offer {
+  buyer: Decimal;
+  /** At the time of the read. Only `offered` comes with places, `total` and `expires_at` */
+  state: "waiting" | "offered" | "expired" | "released" | "purchased" | "left" | "over_limit";
+  /** The buyer joined before the draw */
+  in_draw: boolean;
+  wanted: Wanted;
+  hold: HoldId;
+  seats?: Array<Seat>;
+  standing?: Standing;
+  total?: Money;
+  expires_at?: Expiry;
+  /** It is also the hold's `hold_number` in the changes */
+  cursor: Decimal;
+}
+export interface ListOffersAnswer {
+  event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
+  /** The request's place in the log. It orders all the requests of an event. */
+  position: Decimal;
+  /** The log's time, by which holds expire */
+  time: Time;
+  offers: Array<Offer>;
+  next: Decimal;
 }
 export interface RefundOrderAnswer {
   event?: EventId;
@@ -456,8 +539,8 @@ export interface Change {
   standing?: Standing;
   /** Ties together the changes of one hold */
   hold_number?: Decimal;
-  /** Every live hold's deadline is this much later, after an outage, a move or a step of the clocks
-   * */
+  /** Every live hold's deadline is this much later, after an outage, a move, a freeze or a step of
+   * the clocks */
   returned_ms?: number;
   /** The clocks were set back this far, and every live hold's deadline with them */
   rewound_ms?: number;
@@ -635,6 +718,64 @@ export interface ListBlocksAnswer {
   pools: Array<ListBlocksAnswerPoolsItem>;
   blocks: Array<ListBlocksAnswerBlocksItem>;
   next?: Decimal;
+}
+export interface GetFreezeAnswer {
+  event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
+  /** The request's place in the log. It orders all the requests of an event. */
+  position: Decimal;
+  /** The log's time, by which holds expire */
+  time: Time;
+  frozen: boolean;
+}
+export interface Entry {
+  buyer: Decimal;
+  /** At the time of the read. Only `offered` comes with places, `total` and `expires_at` */
+  state: "waiting" | "offered" | "expired" | "released" | "purchased" | "left" | "over_limit";
+  /** The buyer joined before the draw */
+  in_draw: boolean;
+  wanted: Wanted;
+  hold?: HoldId;
+  seats?: Array<Seat>;
+  standing?: Standing;
+  total?: Money;
+  expires_at?: Expiry;
+  /** From 1, while it waits after the draw. It may be a little too high */
+  place_in_line?: number;
+  /** For `purchased` */
+  order?: OrderId;
+}
+export interface ExportEntriesAnswer {
+  event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
+  /** The request's place in the log. It orders all the requests of an event. */
+  position: Decimal;
+  /** The log's time, by which holds expire */
+  time: Time;
+  entries: Array<Entry>;
+  next: Decimal;
+}
+export interface GetSeatAnswer {
+  event?: EventId;
+  /** If the event is a date */
+  series?: EventId;
+  /** The request's place in the log. It orders all the requests of an event. */
+  position: Decimal;
+  /** The log's time, by which holds expire */
+  time: Time;
+  section: string;
+  row: string;
+  seat: string;
+  state: "free" | "held" | "sold" | "blocked";
+  buyer?: Decimal;
+  hold?: HoldId;
+  /** The hold is then the series' */
+  in_package?: boolean;
+  expires_at?: Expiry;
+  order?: OrderId;
+  reference?: string;
 }
 export interface CancelEventAnswer {
   event?: EventId;
@@ -882,6 +1023,41 @@ export interface PurchaseHoldFields extends WriteOptions {
 }
 const purchaseHold: Route = {name: "purchaseHold", method: "POST", path: ["/v1/events/", "/holds/",
   "/purchase"], query: [], body: "application/json", parts: [], keyed: true, batched: true};
+
+export interface JoinWaitingListFields extends WriteOptions {
+  buyer: Decimal | bigint | number;
+  best?: Best;
+  standing?: StandingCount;
+  payload?: Payload;
+  payload_base64?: PayloadBase64;
+}
+const joinWaitingList: Route = {name: "joinWaitingList", method: "POST", path: ["/v1/events/",
+  "/waiting-list"], query: [], body: "application/json", parts: [], keyed: true, batched: true};
+
+export interface GetWaitingListFields extends ReadOptions {
+}
+const getWaitingList: Route = {name: "getWaitingList", method: "GET", path: ["/v1/events/",
+  "/waiting-list"], query: [], body: "", parts: [], keyed: false, batched: true};
+
+export interface GetEntryFields extends ReadOptions {
+}
+const getEntry: Route = {name: "getEntry", method: "GET", path: ["/v1/events/", "/waiting-list/",
+  ""], query: [], body: "", parts: [], keyed: false, batched: true};
+
+export interface LeaveWaitingListFields extends WriteOptions {
+  payload?: Payload;
+  payload_base64?: PayloadBase64;
+}
+const leaveWaitingList: Route = {name: "leaveWaitingList", method: "POST", path: ["/v1/events/",
+  "/waiting-list/", "/leave"], query: [], body: "application/json", parts: [], keyed: true, batched:
+  true};
+
+export interface ListOffersFields extends ReadOptions {
+  after?: Decimal | bigint | number;
+  limit?: number;
+}
+const listOffers: Route = {name: "listOffers", method: "GET", path: ["/v1/events/", "/offers"],
+  query: ["after", "limit"], body: "", parts: [], keyed: false, batched: false};
 
 export interface RefundOrderFields extends WriteOptions {
   seats?: SeatLabels;
@@ -1226,6 +1402,49 @@ export interface ResumeSaleFields extends WriteOptions {
 const resumeSale: Route = {name: "resumeSale", method: "POST", path: ["/v1/events/", "/resume"],
   query: [], body: "application/json", parts: [], keyed: true, batched: true};
 
+export interface FreezeHoldsFields extends WriteOptions {
+  payload?: Payload;
+  payload_base64?: PayloadBase64;
+}
+const freezeHolds: Route = {name: "freezeHolds", method: "POST", path: ["/v1/events/", "/freeze"],
+  query: [], body: "application/json", parts: [], keyed: true, batched: true};
+
+export interface GetFreezeFields extends ReadOptions {
+}
+const getFreeze: Route = {name: "getFreeze", method: "GET", path: ["/v1/events/", "/freeze"], query:
+  [], body: "", parts: [], keyed: false, batched: true};
+
+export interface ThawHoldsFields extends WriteOptions {
+  payload?: Payload;
+  payload_base64?: PayloadBase64;
+}
+const thawHolds: Route = {name: "thawHolds", method: "POST", path: ["/v1/events/", "/thaw"], query:
+  [], body: "application/json", parts: [], keyed: true, batched: true};
+
+export interface SetWaitingListFields extends WriteOptions {
+  /** That may be live at once. 0 is no cap. Without it the cap stays */
+  max_offers?: number;
+  payload?: Payload;
+  payload_base64?: PayloadBase64;
+}
+const setWaitingList: Route = {name: "setWaitingList", method: "POST", path: ["/v1/events/",
+  "/set-waiting-list"], query: [], body: "application/json", parts: [], keyed: true, batched: true};
+
+export interface ExportEntriesFields extends ReadOptions {
+  after?: Decimal | bigint | number;
+  limit?: number;
+}
+const exportEntries: Route = {name: "exportEntries", method: "GET", path: ["/v1/events/",
+  "/entries"], query: ["after", "limit"], body: "", parts: [], keyed: false, batched: false};
+
+export interface GetSeatFields extends ReadOptions {
+  section: string;
+  row: string;
+  seat: string;
+}
+const getSeat: Route = {name: "getSeat", method: "GET", path: ["/v1/events/", "/seat"], query:
+  ["section", "row", "seat"], body: "", parts: [], keyed: false, batched: false};
+
 export interface CancelEventFields extends WriteOptions {
   /** The ID of the event that the path names, so that no slip cancels one */
   event: EventId;
@@ -1347,6 +1566,35 @@ export abstract class Operations {
     return this.call(purchaseHold, [event, hold], fields);
   }
 
+  /** Put a buyer in line for the best seats, or for standing places. Give `best` or `standing`. A
+   * buyer has one entry. Those who join before the opening are ordered by a draw, and later ones by
+   * arrival. */
+  joinWaitingList(event: string, fields: JoinWaitingListFields): Promise<EntryAnswer> {
+    return this.call(joinWaitingList, [event], fields);
+  }
+
+  /** Read the list's length, its cap and its draw. */
+  getWaitingList(event: string, fields?: GetWaitingListFields): Promise<WaitingListAnswer> {
+    return this.call(getWaitingList, [event], fields);
+  }
+
+  /** Read a buyer's place in line, or offer. */
+  getEntry(event: string, buyer: Decimal | bigint | number, fields?: GetEntryFields):
+      Promise<EntryAnswer> {
+    return this.call(getEntry, [event, buyer], fields);
+  }
+
+  /** Take a buyer out of line, and release any live offer. */
+  leaveWaitingList(event: string, buyer: Decimal | bigint | number, fields?:
+      LeaveWaitingListFields): Promise<EntryAnswer> {
+    return this.call(leaveWaitingList, [event, buyer], fields);
+  }
+
+  /** Read the holds that the waiting list has made, oldest first. */
+  listOffers(event: string, fields?: ListOffersFields): Promise<ListOffersAnswer> {
+    return this.call(listOffers, [event], fields);
+  }
+
   /** Refund an order, whole or in part. A repeat frees nothing more. So `standing.count` is the
    * total to have been refunded, earlier refunds included. */
   refundOrder(event: string, order: OrderId, fields: RefundOrderFields): Promise<RefundOrderAnswer>
@@ -1447,7 +1695,7 @@ export abstract class Operations {
   }
 
   /** Change the terms, prices or expected demand. It changes only what is given. Live holds keep
-   * their prices and deadlines. */
+   * their prices and deadlines, but a higher `max_hold_ms` lets them be extended further. */
   amendEvent(event: string, fields?: AmendEventFields): Promise<Amended> {
     return this.call(amendEvent, [event], fields);
   }
@@ -1528,6 +1776,37 @@ export abstract class Operations {
   /** Allow new holds again. */
   resumeSale(event: string, fields?: ResumeSaleFields): Promise<Answer> {
     return this.call(resumeSale, [event], fields);
+  }
+
+  /** Stop the event's holds from ageing, as while payments are down. It covers the whole of a
+   * series. New holds and offers are still made, unless you pause too. */
+  freezeHolds(event: string, fields?: FreezeHoldsFields): Promise<Answer> {
+    return this.call(freezeHolds, [event], fields);
+  }
+
+  /** See whether the event's holds are frozen. */
+  getFreeze(event: string, fields?: GetFreezeFields): Promise<GetFreezeAnswer> {
+    return this.call(getFreeze, [event], fields);
+  }
+
+  /** Let holds age again, each with the time that it had left. */
+  thawHolds(event: string, fields?: ThawHoldsFields): Promise<Answer> {
+    return this.call(thawHolds, [event], fields);
+  }
+
+  /** Give the event a waiting list, for good, or change its cap on offers. */
+  setWaitingList(event: string, fields?: SetWaitingListFields): Promise<WaitingListAnswer> {
+    return this.call(setWaitingList, [event], fields);
+  }
+
+  /** Export the waiting list, in the order in which buyers first joined. */
+  exportEntries(event: string, fields?: ExportEntriesFields): Promise<ExportEntriesAnswer> {
+    return this.call(exportEntries, [event], fields);
+  }
+
+  /** See which hold or order has a seat. */
+  getSeat(event: string, fields: GetSeatFields): Promise<GetSeatAnswer> {
+    return this.call(getSeat, [event], fields);
   }
 
   /** End the sale for good, release every hold and refund every order. The answer sums up what this

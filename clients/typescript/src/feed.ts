@@ -1,5 +1,5 @@
-// Follows an event's changes from gateway to gateway, without a gap or a repeat.
-import type {Change} from './api';
+// Follows an event's changes or offers from gateway to gateway, without a gap or a repeat.
+import type {Change, Offer} from './api';
 import {isPassing, pauseMs} from './call';
 import type {Engine} from './engine';
 import {NotDone, Trouble} from './errors';
@@ -9,15 +9,22 @@ import {makeRequest, Route} from './request';
 
 // A gateway writes to a quiet stream every 5 s, but may wait as long again for a silent group.
 const SILENCE_MS = 12_000;
-const STREAM: Route = {name: 'followChanges', method: 'GET', path: ['/v1/events/', '/changes/stream'],
-  query: ['after'], body: '', parts: [], keyed: false, batched: false};
 
-/** Yields the changes that have arrived together, until `signal` ends it. */
-export async function* pagesOf(engine: Engine, event: string, after: unknown,
-                               signal: AbortSignal): AsyncGenerator<Change[]> {
+/** What each feed is made of. */
+export interface Feeds {
+  changes: Change;
+  offers: Offer;
+}
+const NAMES = {changes: 'followChanges', offers: 'followOffers'};
+
+/** Yields the items that have arrived together, until `signal` ends it. */
+export async function* pagesOf<F extends keyof Feeds>(engine: Engine, feed: F, event: string, after: unknown,
+                                                      signal: AbortSignal): AsyncGenerator<Feeds[F][]> {
+  const route: Route = {name: NAMES[feed], method: 'GET', path: ['/v1/events/', `/${feed}/stream`],
+    query: ['after'], body: '', parts: [], keyed: false, batched: false};
   let failingSince: number | undefined;
   for (let tries = 1; !signal.aborted; tries++) {
-    const {target, home} = makeRequest(STREAM, [event], {after});
+    const {target, home} = makeRequest(route, [event], {after});
     const gateway = engine.gatewayFor(home);
     let problem: Trouble | undefined;
     try {
@@ -42,7 +49,7 @@ export async function* pagesOf(engine: Engine, event: string, after: unknown,
     }
     failingSince ??= performance.now();
     if (!isPassing(problem) || performance.now() > failingSince + engine.timeoutMs) {
-      throw new NotDone(STREAM.name, problem);
+      throw new NotDone(route.name, problem);
     }
     await new Promise((wake) => setTimeout(wake, pauseMs(tries)));
   }

@@ -1,7 +1,7 @@
-import {Change, Decimal, Operations} from './api';
+import {Change, Decimal, Offer, Operations} from './api';
 import {Engine} from './engine';
 import {NotDone} from './errors';
-import {pagesOf} from './feed';
+import {Feeds, pagesOf} from './feed';
 import {Gateways} from './gateways';
 import {checkTimeout, makeRequest, Route} from './request';
 import {advance, LiveMap} from './seat_map';
@@ -49,7 +49,15 @@ export class Client extends Operations {
   async* followChanges(event: string, {after, signal}: FollowOptions & {after?: Decimal | bigint | number} = {}):
       AsyncGenerator<Change, void, undefined> {
     if (after === undefined) ({event = event, cursor: after} = await this.getSeatMap(event));
-    for await (const page of this.#pages(event, after, signal)) yield* page;
+    for await (const page of this.#pages('changes', event, after, signal)) yield* page;
+  }
+
+  /** Each offer of the waiting list after the cursor `after`, or else from its first, once and in order. */
+  async* followOffers(event: string, {after, signal}: FollowOptions & {after?: Decimal | bigint | number} = {}):
+      AsyncGenerator<Offer, void, undefined> {
+    // By its ID, since a cursor must not follow the name to another event.
+    if (after === undefined) ({event = event} = await this.getWaitingList(event));
+    for await (const page of this.#pages('offers', event, after ?? 0, signal)) yield* page;
   }
 
   /** The event's map as it is now, and a new one whenever changes have arrived. */
@@ -60,7 +68,7 @@ export class Client extends Operations {
       event = map.event;
       yield map;
       try {
-        for await (const page of this.#pages(event, map.cursor, signal)) {
+        for await (const page of this.#pages('changes', event, map.cursor, signal)) {
           map = advance(map, page);
           if (map === undefined) break;
           yield map;
@@ -86,14 +94,14 @@ export class Client extends Operations {
     }
   }
 
-  async* #pages(event: string, after: unknown, signal?: AbortSignal): AsyncGenerator<Change[]> {
+  async* #pages<F extends keyof Feeds>(kind: F, event: string, after: unknown, signal?: AbortSignal): AsyncGenerator<Feeds[F][]> {
     if (signal?.aborted || this.#engine.closing) return;
     const feed = new AbortController();
     const end = () => feed.abort();
     signal?.addEventListener('abort', end);
     this.#feeds.add(feed);
     try {
-      yield* pagesOf(this.#engine, event, after, feed.signal);
+      yield* pagesOf(this.#engine, kind, event, after, feed.signal);
     } finally {
       this.#feeds.delete(feed);
       signal?.removeEventListener('abort', end);

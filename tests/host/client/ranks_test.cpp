@@ -27,6 +27,15 @@ TEST_F(RanksTest, OnlyTheHoldsOfASoldOutShowGoLast) {
   EXPECT_EQ(ranks.rank(1, api::Release{}, now), Rank::kHigh);
 }
 
+TEST_F(RanksTest, OffersGoBeforeJoinsAndThoseBeforeBuyersWhoPollOrJumpTheLine) {
+  answer(1, api::Status::kOthersWaiting, 20);
+  EXPECT_EQ(ranks.rank(1, api::ReadOffers{}, now), Rank::kHigh);
+  EXPECT_EQ(ranks.rank(1, api::LeaveList{}, now), Rank::kHigh);
+  EXPECT_EQ(ranks.rank(1, api::JoinList{}, now), Rank::kUsual);
+  EXPECT_EQ(ranks.rank(1, api::ReadListEntry{}, now), Rank::kLow);
+  EXPECT_EQ(of_a_hold(1), Rank::kLow);
+}
+
 TEST_F(RanksTest, AShowThatGrantsHalfOfItsHoldsIsNotDoubted) {
   for (int round = 0; round < 100; ++round) {
     answer(1, api::Status::kConflict, 2);

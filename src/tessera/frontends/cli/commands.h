@@ -25,6 +25,7 @@ void add_group_commands(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_event_commands(CLI::App& app);
 void add_sale_commands(CLI::App& app);
+void add_waiting_list_commands(CLI::App& app);
 void add_feed_commands(CLI::App& app);
 
 }  // namespace tessera::cli

@@ -88,6 +88,31 @@ void export_orders(SaleSession& session, bool byte_order_mark) {
   }
 }
 
+void add_freezing(CLI::App& event) {
+  SaleSession::add(event, "freeze", "Stop holds from expiring, as while payments are down",
+                   Kind::kKeyed, KeyKind::kOperator,
+                   [](SaleSession& session) { session.run(api::FreezeHolds{}); });
+  SaleSession::add(event, "thaw", "Let holds age again, each with the time that it had left",
+                   Kind::kKeyed, KeyKind::kOperator,
+                   [](SaleSession& session) { session.run(api::ThawHolds{}); });
+  SaleSession::add(event, "frozen", "Show whether holds are frozen", Kind::kPlain, KeyKind::kSale,
+                   [](SaleSession& session) { session.run(api::ReadFreeze{}); });
+}
+
+void add_seat(CLI::App& event) {
+  const auto label = std::make_shared<json::Value>(json::Object());
+  CLI::App& command =
+      SaleSession::add(event, "seat", "Show the hold or order that has a seat", Kind::kPlain,
+                       KeyKind::kOperator, [label](SaleSession& session) {
+                         json::Fields fields(*label);
+                         session.run(api::ReadSeat{json::read_seat(fields, session.index())});
+                       });
+  for (const char* part : {"section", "row", "seat"}) {
+    const auto take = [label, part](const std::string& text) { label->get_object()[part] = text; };
+    command.add_option_function<std::string>(part, take, "Its label")->required();
+  }
+}
+
 void add_cancel(CLI::App& event) {
   const auto yes = std::make_shared<bool>();
   const auto cancel = [yes](SaleSession& session) {
@@ -135,6 +160,8 @@ void add_event_commands(CLI::App& app) {
                    [](SaleSession& session) { session.run(api::Pause{}); });
   SaleSession::add(event, "resume", "Allow new holds again", Kind::kKeyed, KeyKind::kOperator,
                    [](SaleSession& session) { session.run(api::Resume{}); });
+  add_freezing(event);
+  add_seat(event);
   add_corrections(event);
   add_event_placement(event);
   SaleSession::add(event, "blocks", "List blocked places", Kind::kPlain, KeyKind::kOperator,

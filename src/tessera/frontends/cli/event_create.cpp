@@ -38,6 +38,8 @@ struct CreateFlags {
   bool only_new = false;
   std::optional<std::string> confirm;
   bool list_seats = false;
+  bool waiting_list = false;
+  std::optional<uint32_t> max_offers;
 };
 
 manifest::ImportOptions options_for_creation(const CreateFlags& flags) {
@@ -209,6 +211,18 @@ std::string name_of(const CreateFlags& flags) {
   return json::read_event_name(fields);
 }
 
+// Nobody can be in line yet, so no buyer is passed over in the moment that the event has no list.
+json::Object add_list(SaleSession& session, api::EventId event, const CreateFlags& flags) {
+  client::Reply reply = session.client().call(
+      {.event = event, .command = api::SetList{flags.max_offers}, .timeout = session.timeout()});
+  if (reply.outcome != client::Outcome::kDone) {
+    reply.detail =
+        "the event exists, but may lack its list, so repeat the command. " + reply.detail;
+    reply.outcome = client::Outcome::kUnknown;
+  }
+  return session.to_json(session.require_done(std::move(reply)));
+}
+
 void create(SaleSession& session, const CreateFlags& flags) {
   const std::string name = name_of(flags);
   manifest::Import import = import_of(flags, options_for_creation(flags));
@@ -218,15 +232,18 @@ void create(SaleSession& session, const CreateFlags& flags) {
 
   json::Object out;
   if (!flags.dry_run) {
-    out = session.to_json(session.require_done(session.client().create_event(
-        {.name = name,
-         .manifest = import.manifest,
-         .expected_demand = flags.expected_demand,
-         .group = flags.group,
-         .timeout = session.timeout(),
-         .older_readings = import.older_readings,
-         .origin = import.origin,
-         .series = flags.series ? session.id_of(*flags.series) : 0})));
+    const client::Reply created = session.require_done(
+        session.client().create_event({.name = name,
+                                       .manifest = import.manifest,
+                                       .expected_demand = flags.expected_demand,
+                                       .group = flags.group,
+                                       .timeout = session.timeout(),
+                                       .older_readings = import.older_readings,
+                                       .origin = import.origin,
+                                       .series = flags.series ? session.id_of(*flags.series) : 0}));
+    out = session.to_json(created);
+    if (flags.waiting_list)
+      out["waiting_list"] = add_list(session, created.as<api::EventEntry>().event, flags);
   }
   json::write_summary(out, import.manifest);
   put_ignored(out, import);
@@ -292,6 +309,11 @@ void add_event_create(CLI::App& event) {
   command.add_option("--standing", flags->standing, "Standing places beside the grid")->needs(grid);
   add_terms_flags(command, *flags);
   command.add_option("--series", flags->series, "Make it a date of this series");
+  auto* list = command.add_flag("--waiting-list", flags->waiting_list,
+                                "Sell in line, with a draw among those who join before --opens-at");
+  command
+      .add_option("--max-offers", flags->max_offers, "Of that list, live at once (default: any)")
+      ->needs(list);
   command.add_flag("--dry-run", flags->dry_run, "Only check the venue; needs no cluster");
   command.add_flag("--list-seats", flags->list_seats, "Also print every row's seats");
 

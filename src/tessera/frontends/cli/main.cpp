@@ -36,6 +36,7 @@ int main(int argc, char** argv) {
   add_backup_commands(app);
   add_event_commands(app);
   add_sale_commands(app);
+  add_waiting_list_commands(app);
   add_feed_commands(app);
 
   try {

@@ -17,11 +17,8 @@ using Kind = SaleSession::Kind;
 struct SaleFlags {
   std::string subject;  // A hold, an order or a buyer.
   PlaceFlags places;
-  std::optional<uint16_t> best;
-  std::optional<std::string> section;
-  std::optional<std::string> tier;
+  BestFlags best;
   std::optional<std::string> channel;
-  bool split = false;
   bool all = false;
   std::vector<std::string> dates;
   bool same_seats = false;
@@ -63,12 +60,7 @@ void hold(SaleSession& session, const SaleFlags& flags) {
   if (flags.channel) request["channel"] = *flags.channel;
   if (flags.other) request["replaces"] = json::Object{{"order", *flags.other}};
   if (flags.other_event) request["replaces"].as_object()["event"] = *flags.other_event;
-  if (flags.best) {
-    json::Object best{{"count", *flags.best}, {"allow_split", flags.split}};
-    if (flags.section) best["section"] = *flags.section;
-    if (flags.tier) best["tier"] = *flags.tier;
-    request["best"] = std::move(best);
-  }
+  flags.best.put_into(request);
   if (api::is_series(session.event()) == flags.dates.empty())
     throw json::Error("a series needs --date for each date to hold, and other events take none");
   if (!flags.dates.empty()) request = package_of(std::move(request), flags);
@@ -187,10 +179,7 @@ void add_writes(CLI::App& app, const std::shared_ptr<SaleFlags>& flags) {
   flags->places.add_seats_to(*command, "Exactly these seats; repeat it for more rows");
   flags->places.add_standing_to(*command, "Standing places, alone or with seats");
   command->add_option("--channel", flags->channel, "Take the places from this channel");
-  auto* best = command->add_option("--best", flags->best, "This many of the best adjacent seats");
-  command->add_option("--section", flags->section, "Search this section only")->needs(best);
-  command->add_option("--tier", flags->tier, "Search this tier only")->needs(best);
-  command->add_flag("--split", flags->split, "Split the party if no seats adjoin")->needs(best);
+  auto* best = flags->best.add_to(*command);
   auto* dates = command
                     ->add_option("--date", flags->dates,
                                  "In a series: hold this on that date; repeat it for each")

@@ -76,4 +76,20 @@ json::Object PlaceFlags::to_json(bool areas) const {
   return object;
 }
 
+CLI::Option* BestFlags::add_to(CLI::App& command) {
+  auto* best = command.add_option("--best", count, "This many of the best adjacent seats");
+  command.add_option("--section", section, "Search this section only")->needs(best);
+  command.add_option("--tier", tier, "Search this tier only")->needs(best);
+  command.add_flag("--split", split, "Split the party if no seats adjoin")->needs(best);
+  return best;
+}
+
+void BestFlags::put_into(json::Object& request) const {
+  if (!count) return;
+  json::Object best{{"count", *count}, {"allow_split", split}};
+  if (section) best["section"] = *section;
+  if (tier) best["tier"] = *tier;
+  request["best"] = std::move(best);
+}
+
 }  // namespace tessera::cli

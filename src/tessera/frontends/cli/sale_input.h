@@ -30,4 +30,17 @@ struct PlaceFlags {
   [[nodiscard]] json::Object to_json(bool areas = false) const;
 };
 
+// A wish for the best seats.
+struct BestFlags {
+  std::optional<uint16_t> count;
+  std::optional<std::string> section;
+  std::optional<std::string> tier;
+  bool split = false;
+
+  // Returns --best.
+  CLI::Option* add_to(CLI::App& command);
+  // As "best", if that was given.
+  void put_into(json::Object& request) const;
+};
+
 }  // namespace tessera::cli

@@ -1,4 +1,4 @@
-// The change feed as server-sent events.
+// An event's changes, and its waiting list's offers, as server-sent events.
 #pragma once
 
 #include <map>
@@ -7,9 +7,22 @@
 
 namespace tessera::gateway {
 
-void serve_stream(const SharedCall& call);
+void serve_changes(const SharedCall& call);
+void serve_offers(const SharedCall& call);
 
-// One thread's open streams. Viewers of an event who are at the same cursor share one read, so
+// What a stream follows, and how far it has come.
+struct FeedPlace {
+  enum class Kind : uint8_t { kChanges, kOffers };
+
+  api::EventId event = 0;
+  Kind kind = Kind::kChanges;
+  api::Cursor cursor = 0;
+
+  [[nodiscard]] api::Command read(uint32_t limit) const;
+  auto operator<=>(const FeedPlace&) const = default;
+};
+
+// One thread's open streams. Viewers who are at the same place of a feed share one read, so
 // those who keep up cost the cluster no more than one does. Nothing is queued for a slow viewer:
 // it holds one page, and its cursor just falls behind.
 class Feeds {
@@ -21,37 +34,36 @@ class Feeds {
   Feeds(http::Loop& loop, Backend& backend, EventFinder& events, http::Room& room,
         const Tokens& tokens);
 
-  void open(const SharedCall& call, api::Cursor after);
+  void open(const SharedCall& call, FeedPlace place);
 
  private:
   struct Viewer {
     std::shared_ptr<http::Exchange> exchange;
     const Route* route;
     Instant last_write;
-    size_t change_bytes = 1;  // The mean in its last page, if it has had one.
+    size_t item_bytes = 1;  // The mean in its last page, if it has had one.
   };
   struct Audience {
-    api::EventId id = 0;
+    FeedPlace place;
     SharedEvent event;  // A viewer keeps none, or a stalled one would keep an old revision alive.
-    api::Cursor cursor = 0;
     Instant due = kNever;
     bool behind = false;  // One of them has taken a whole page, and there was more.
     std::vector<Viewer> viewers;
     http::Claim claim;  // For its page, from the read until the last viewer has it.
     size_t page_bytes = 0;
-    uint32_t changes_asked = 0;
-    size_t most_changes = api::kMaxItemsPerPage;
+    uint32_t items_asked = 0;
+    size_t most_items = api::kMaxItemsPerPage;
   };
   struct Delivery {
     std::string text;
-    api::Cursor next = 0;
-    size_t change_bytes = 1;
+    FeedPlace next;
+    size_t item_bytes = 1;
     bool more = false;  // The page was full, or was cut short.
     bool last = false;
   };
 
   static Delivery render(const Audience& audience, const client::Reply& reply);
-  Audience& wait(Viewer viewer, api::EventId event, api::Cursor cursor, bool at_once);
+  Audience& wait(Viewer viewer, FeedPlace place, bool at_once);
   void read_due();
   // Ends its stream if its token no longer allows it.
   [[nodiscard]] bool turns_out(const Viewer& viewer) const;
@@ -64,7 +76,7 @@ class Feeds {
   http::Room& room_;
   const Tokens& tokens_;
   std::unique_ptr<http::Alarm> alarm_;
-  std::map<std::pair<api::EventId, api::Cursor>, Audience> waiting_;  // Bounded by connections.
+  std::map<FeedPlace, Audience> waiting_;  // Bounded by connections.
 };
 
 }  // namespace tessera::gateway

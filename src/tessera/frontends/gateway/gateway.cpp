@@ -152,7 +152,8 @@ http::Admission terms_of(const Match& found, const http::Request& head, Rooms& r
     return terms;
   }
   if (route.method == "GET") {
-    terms.rank = route.form == Form::kStream ? http::Rank::kViewer : http::Rank::kReader;
+    const bool only_watches = route.form == Form::kStream && !is_urgent(route);
+    terms.rank = only_watches ? http::Rank::kViewer : http::Rank::kReader;
     terms.room = &rooms.reads;
     if (route.form == Form::kStream && head.last_event_id) terms.try_later = &come_back;
     return terms;

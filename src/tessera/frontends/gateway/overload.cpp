@@ -23,7 +23,7 @@ std::optional<Urgency> urgency_of(const Route& route) {
 }
 
 bool is_new_viewer(const Route& route, const http::Request& head) {
-  return route.form == Form::kStream && !head.last_event_id;
+  return route.form == Form::kStream && !head.last_event_id && !is_urgent(route);
 }
 
 const http::Response& no_time_for(const http::Request& head) {

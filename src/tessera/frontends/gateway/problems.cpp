@@ -18,6 +18,8 @@ unsigned http_status_of(api::Status status) {
     case kUnknownOrder:
     case kUnknownChannel:
     case kUnknownConsumer:
+    case kNoWaitingList:
+    case kNotJoined:
       return 404;
     case kEventArchived:
     case kExpired:

@@ -9,6 +9,7 @@
 #include "tessera/frontends/gateway/public_maps.h"
 #include "tessera/frontends/gateway/seat_maps.h"
 #include "tessera/tickets/json/commands.h"
+#include "tessera/tickets/json/waiting_list.h"
 
 namespace tessera::gateway {
 namespace {
@@ -85,6 +86,27 @@ Command export_orders(Input in) {
                            in.fields.flag("payloads"), in.fields.number_or<uint64_t>("seen", 0)};
 }
 
+Command read_seat(Input in) { return api::ReadSeat{json::read_seat(in.fields, in.index)}; }
+
+Command join_list(Input in) { return json::read_join(in.fields, in.index); }
+Command leave_list(Input in) { return api::LeaveList{json::parse_decimal(in.item, "buyer")}; }
+Command read_entry(Input in) { return api::ReadListEntry{json::parse_decimal(in.item, "buyer")}; }
+
+Command set_list(Input in) {
+  if (api::is_series(in.event)) throw json::Error(json::kSeriesHasNoList);
+  return json::read_list_settings(in.fields);
+}
+
+Command read_offers(Input in) {
+  return api::ReadOffers{in.fields.number_or<uint64_t>("after", 0),
+                         in.fields.number_or("limit", api::kMaxItemsPerPage)};
+}
+
+Command export_entries(Input in) {
+  return api::ExportList{in.fields.number_or<uint32_t>("after", 0),
+                         in.fields.number_or("limit", api::kMaxItemsPerPage)};
+}
+
 constexpr Role kSale = Role::kSale;
 constexpr Role kOperator = Role::kOperator;
 constexpr Body kBody = Body::kDecides;
@@ -98,6 +120,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/events/{event}/holds/{hold}/purchase", kSale, kCommand, purchase, 201},
     {"POST", "/v1/events/{event}/holds/{hold}/release", kSale, kCommand, release, 200, kNarrows},
     {"POST", "/v1/events/{event}/holds/{hold}/extend", kSale, kCommand, extend},
+    {"POST", "/v1/events/{event}/waiting-list", kSale, kCommand, join_list, 201},
+    {"GET", "/v1/events/{event}/waiting-list/{buyer}", kSale, kCommand, read_entry},
     {"POST", "/v1/events/{event}/orders/{order}/refund", kSale, kCommand, refund, 200, kNarrows},
     {"POST", "/v1/events/{event}/packages", kSale, kCommand, hold_package, 201},
     {"POST", "/v1/events/{event}/orders/{order}/change", kSale, kCommand, change_order},
@@ -111,8 +135,15 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/events/{event}/references", kSale, kCommand, query_order},
     {"GET", "/v1/events/{event}/buyers/{buyer}", kSale, kCommand, read_buyer},
     {"GET", "/v1/events/{event}/changes", kSale, kCommand, read_changes},
-    {"GET", "/v1/events/{event}/changes/stream", kSale, serve_stream, nullptr, 200, kNoBody,
+    {"GET", "/v1/events/{event}/changes/stream", kSale, serve_changes, nullptr, 200, kNoBody,
      Form::kStream},
+    {"POST", "/v1/events/{event}/waiting-list/{buyer}/leave", kSale, kCommand, leave_list, 200,
+     kNoBody},
+    {"GET", "/v1/events/{event}/waiting-list", kSale, kCommand, plain<api::ReadList>},
+    {"GET", "/v1/events/{event}/offers", kSale, kCommand, read_offers},
+    {"GET", "/v1/events/{event}/offers/stream", kSale, serve_offers, nullptr, 200, kNoBody,
+     Form::kStream},
+    {"GET", "/v1/events/{event}/freeze", kSale, kCommand, plain<api::ReadFreeze>},
     {"GET", "/v1/public/{event}/seat-map", Role::kAnyone, serve_public_map, nullptr, 200, kNoBody,
      Form::kText},
     {"GET", "/v1/events", kSale, serve_list},
@@ -134,6 +165,12 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/events/{event}/unblock", kOperator, kCommand, unblock},
     {"POST", "/v1/events/{event}/pause", kOperator, kCommand, plain<api::Pause>, 200, kNoBody},
     {"POST", "/v1/events/{event}/resume", kOperator, kCommand, plain<api::Resume>, 200, kNoBody},
+    {"POST", "/v1/events/{event}/freeze", kOperator, kCommand, plain<api::FreezeHolds>, 200,
+     kNoBody},
+    {"POST", "/v1/events/{event}/thaw", kOperator, kCommand, plain<api::ThawHolds>, 200, kNoBody},
+    {"POST", "/v1/events/{event}/set-waiting-list", kOperator, kCommand, set_list},
+    {"GET", "/v1/events/{event}/entries", kOperator, kCommand, export_entries},
+    {"GET", "/v1/events/{event}/seat", kOperator, kCommand, read_seat},
     {"POST", "/v1/events/{event}/cancel", kOperator, kCommand, cancel},
     {"POST", "/v1/events/{event}/archive", kOperator, serve_archive},
     {"GET", "/v1/events/{event}/blocks", kOperator, kCommand, read_blocks},

@@ -18,9 +18,11 @@ Match match(std::string_view method, std::span<const std::string_view> segments)
 const Route& route_of(size_t operation);
 // Its callers repeat it without a key, or with the keys inside it, so any call may be a retry.
 bool is_repeated_without_key(const Route& route);
-// Someone who has a hold waits for it.
+// Someone who has a hold waits for it. An offer is a hold too, and runs out while the shop has not
+// heard of it.
 inline bool is_urgent(const Route& route) {
-  return route.path.find("{hold}/") != std::string::npos;
+  return route.path.find("{hold}/") != std::string::npos || route.path.ends_with("/leave") ||
+         route.path.starts_with("/v1/events/{event}/offers");
 }
 
 }  // namespace tessera::gateway

@@ -16,7 +16,11 @@ bool Ranks::is_hold(const api::Command& command) {
 }
 
 channel::Rank Ranks::rank(api::EventId event, const api::Command& command, Instant now) {
-  if (std::holds_alternative<api::Release>(command)) return channel::Rank::kHigh;
+  if (std::holds_alternative<api::Release>(command) ||
+      std::holds_alternative<api::LeaveList>(command) ||
+      std::holds_alternative<api::ReadOffers>(command))
+    return channel::Rank::kHigh;
+  if (std::holds_alternative<api::ReadListEntry>(command)) return channel::Rank::kLow;
   if (!is_hold(command)) return channel::Rank::kUsual;
   if (now >= halved_ + 1s) {
     const int64_t halvings = std::min<int64_t>((now - std::exchange(halved_, now)) / 1s, 8);
@@ -30,7 +34,7 @@ channel::Rank Ranks::rank(api::EventId event, const api::Command& command, Insta
 
 void Ranks::on_hold_answered(api::EventId event, api::Status status) {
   if (status == api::Status::kSoldOut || status == api::Status::kConflict ||
-      status == api::Status::kNoAdjacent) {
+      status == api::Status::kNoAdjacent || status == api::Status::kOthersWaiting) {
     int& count = refusals_[event];
     count = std::min(count + 1, 2 * kRefusalsToDoubt);
   } else if (status == api::Status::kOk && !refusals_.empty()) {

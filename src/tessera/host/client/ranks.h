@@ -11,6 +11,8 @@ namespace tessera::client {
 // Ranks the calls that an overload may shed. A release frees seats, so it goes first. A hold goes
 // last if its event has lately refused most of this client's holds, since it will probably be
 // refused too. The rank only orders calls: the group alone says that an event is sold out.
+// Reads of a waiting list's offers go first, since offers run out. Buyers who keep asking for their
+// place in line go last, so that they crowd out nobody who has yet to join.
 class Ranks {
  public:
   [[nodiscard]] static bool is_hold(const api::Command& command);

@@ -52,27 +52,6 @@ uint16_t read_name(Fields& fields, std::string_view field, const api::SeatIndex&
               api::Status::kUnknownSeat);
 }
 
-api::Standing read_standing(Fields& fields, const api::SeatIndex& index) {
-  api::Standing standing;
-  fields.object("standing", [&](Fields& inner) {
-    standing.pool = read_name(inner, "pool", index, &api::SeatIndex::find_pool);
-    standing.count = inner.number<uint16_t>("count");
-  });
-  return standing;
-}
-
-std::optional<api::Best> read_best(Fields& fields, std::string_view name,
-                                   const api::SeatIndex& index) {
-  std::optional<api::Best> best;
-  fields.object(name, [&](Fields& inner) {
-    best = {.count = inner.number<uint16_t>("count"), .allow_split = inner.flag("allow_split")};
-    if (inner.has("tier")) best->tier = read_name(inner, "tier", index, &api::SeatIndex::find_tier);
-    if (inner.has("section"))
-      best->section = read_name(inner, "section", index, &api::SeatIndex::find_section);
-  });
-  return best;
-}
-
 // These lists are sorted, so that a retry may give them in any order.
 std::vector<api::Area> read_areas(Fields& fields, const api::SeatIndex& index) {
   std::vector<api::Area> areas;
@@ -125,18 +104,40 @@ std::optional<UnixMs> time_if_given(Fields& fields, std::string_view name) {
 
 }  // namespace
 
+api::Standing read_standing(Fields& fields, const api::SeatIndex& index) {
+  api::Standing standing;
+  fields.object("standing", [&](Fields& inner) {
+    standing.pool = read_name(inner, "pool", index, &api::SeatIndex::find_pool);
+    standing.count = inner.number<uint16_t>("count");
+  });
+  return standing;
+}
+
+std::optional<api::Best> read_best(Fields& fields, std::string_view name,
+                                   const api::SeatIndex& index) {
+  std::optional<api::Best> best;
+  fields.object(name, [&](Fields& inner) {
+    best = {.count = inner.number<uint16_t>("count"), .allow_split = inner.flag("allow_split")};
+    if (inner.has("tier")) best->tier = read_name(inner, "tier", index, &api::SeatIndex::find_tier);
+    if (inner.has("section"))
+      best->section = read_name(inner, "section", index, &api::SeatIndex::find_section);
+  });
+  return best;
+}
+
+api::SeatNumber read_seat(Fields& fields, const api::SeatIndex& index) {
+  const api::SeatLabel label{fields.text("section"), fields.text("row"), fields.text("seat")};
+  if (const auto number = look_up_seat(label, index)) return *number;
+  throw Error(fmt::format("the event has no seat {} in row {} of section {}", quote(label.seat),
+                          quote(label.row), quote(label.section)),
+              api::Status::kUnknownSeat);
+}
+
 api::SeatRuns read_seats(Fields& fields, const api::SeatIndex& index) {
   std::vector<api::SeatNumber> numbers;
   fields.each("seats", [&](Fields& seat) {
     numbers.reserve(8);  // Most parties fit.
-    const api::SeatLabel label{seat.text("section"), seat.text("row"), seat.text("seat")};
-    const auto number = look_up_seat(label, index);
-    if (!number) {
-      throw Error(fmt::format("the event has no seat {} in row {} of section {}", quote(label.seat),
-                              quote(label.row), quote(label.section)),
-                  api::Status::kUnknownSeat);
-    }
-    numbers.push_back(*number);
+    numbers.push_back(read_seat(seat, index));
   });
   return api::runs_of(std::move(numbers));
 }

@@ -15,6 +15,12 @@ api::Command read_hold(Fields& fields, const api::SeatIndex& index, Neighbours* 
 api::ChangeOrder read_change(api::OrderId order, Fields& fields, const api::SeatIndex& index,
                              Neighbours& dates);
 api::HoldPackage read_package(Fields& fields, Neighbours& dates);
+// Empty if the field is absent, as is the next.
+std::optional<api::Best> read_best(Fields& fields, std::string_view name,
+                                   const api::SeatIndex& index);
+api::Standing read_standing(Fields& fields, const api::SeatIndex& index);
+// From "section", "row" and "seat".
+api::SeatNumber read_seat(Fields& fields, const api::SeatIndex& index);
 // From "seats". The order in which they are listed makes no difference.
 api::SeatRuns read_seats(Fields& fields, const api::SeatIndex& index);
 // From "seats" and "standing". Empty if neither is there, which means the whole hold or order.

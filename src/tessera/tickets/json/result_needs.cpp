@@ -18,7 +18,7 @@ size_t count_items(const T& part) {
   };
   if constexpr (api::OneOf<T, api::Conflict>) return api::count_of(part.seats);
   if constexpr (api::OneOf<T, api::BlockedRun>) return part.seats.count;
-  if constexpr (api::OneOf<T, api::HoldInfo, api::Change, api::Part>)
+  if constexpr (api::OneOf<T, api::HoldInfo, api::Change, api::Part, api::Offer>)
     return api::count_of(part.places);
   if constexpr (api::OneOf<T, api::Order>) {
     return api::count_of(part.places) + part.payload.size() / 128 + part.lineage.parts.size();
@@ -32,6 +32,9 @@ size_t count_items(const T& part) {
   if constexpr (api::OneOf<T, api::FeedRecord>) return count_items(part.order);
   if constexpr (api::OneOf<T, api::FeedPage>) return sum(part.records);
   if constexpr (api::OneOf<T, api::ChangePage>) return sum(part.changes);
+  if constexpr (api::OneOf<T, api::ListEntry>) return part.hold ? count_items(*part.hold) : 0;
+  if constexpr (api::OneOf<T, api::EntryPage>) return sum(part.entries);
+  if constexpr (api::OneOf<T, api::OfferPage>) return sum(part.offers);
   if constexpr (api::OneOf<T, api::BlockPage>) return sum(part.runs);
   return 0;
 }

@@ -9,6 +9,7 @@
 
 #include "tessera/tickets/json/feed_receipt.h"
 #include "tessera/tickets/json/manifest.h"
+#include "tessera/tickets/json/waiting_list.h"
 
 namespace tessera::json {
 namespace {
@@ -21,6 +22,7 @@ constexpr std::array kChangeKinds{"held",     "extended", "released",  "expired"
                                   "rewound",  "amended",  "erased",    "returned"};
 constexpr std::array kRecordKinds{"purchased",   "refunded", "exchanged", "taken",
                                   "transferred", "received", "restored"};
+constexpr std::array kSeatStates{"free", "held", "sold", "blocked"};
 constexpr std::string_view kSeatLetters = "fhsb";
 // The letters of the four seats in each value of a map's byte.
 constexpr auto kLettersOfByte = [] {
@@ -68,11 +70,14 @@ void put_tier(Writer& out, uint16_t tier, Labels labels) {
   out["price"] = labels.index.price_of(tier, labels.revision);
 }
 
-void write_seat(Writer& item, api::SeatNumber seat, Labels labels) {
-  const api::SeatLabel label = labels.index.label_of(seat);
+void write_label(Writer& item, const api::SeatLabel& label) {
   item["section"] = label.section;
   item["row"] = label.row;
   item["seat"] = label.seat;
+}
+
+void write_seat(Writer& item, api::SeatNumber seat, Labels labels) {
+  write_label(item, labels.index.label_of(seat));
   put_tier(item, labels.index.tier_number_of(seat), labels);
 }
 
@@ -226,13 +231,7 @@ class ResultWriter {
     out.object("manifest", [&](Writer& inner) { write_manifest(inner, index().manifest()); });
   }
 
-  void operator()(Writer& out, const api::HoldInfo& hold) const {
-    out["hold"] = hold_letters(hold.hold);
-    out["buyer"] = std::to_string(hold.buyer);
-    put_places(out, hold.places, {index(), hold.revision});
-    out["total"] = hold.total;
-    out["expires_at"] = time_letters(hold.deadline);
-  }
+  void operator()(Writer& out, const api::HoldInfo& hold) const { write_hold(out, hold, index()); }
 
   void operator()(Writer& out, const api::Order& order) const {
     write_order_ref(out, {0, order.id});
@@ -355,11 +354,47 @@ class ResultWriter {
       out["problem"] = meaning_of(placement.problem);
   }
 
+  void operator()(Writer& out, const api::SoldOut& sold_out) const {
+    out["may_return"] = sold_out.may_return;
+  }
+
+  void operator()(Writer& out, const api::FreezeInfo& freeze) const {
+    out["frozen"] = freeze.frozen;
+  }
+
+  void operator()(Writer& out, const api::SeatInfo& seat) const {
+    write_label(out, index().label_of(seat.seat));
+    out["state"] = kSeatStates.at(static_cast<size_t>(seat.state));
+    if (seat.state == api::SeatState::kHeld) {
+      out["buyer"] = std::to_string(seat.buyer);
+      out["hold"] = hold_letters(seat.hold);
+      out["in_package"] = seat.in_package;
+      out["expires_at"] = time_letters(seat.deadline);
+    } else if (seat.state == api::SeatState::kSold) {
+      out["buyer"] = std::to_string(seat.buyer);
+      out["order"] = order_text(seat.order);
+      out["reference"] = seat.reference;
+    }
+  }
+
+  void operator()(Writer& out, const api::ListInfo& list) const { write_list(out, list); }
+  void operator()(Writer& out, const api::ListEntry& entry) const {
+    write_entry(out, entry, index());
+  }
+  void operator()(Writer& out, const api::Offer& offer) const { write_offer(out, offer, index()); }
+
+  void operator()(Writer& out, const api::EntryPage& page) const {
+    out.objects("entries", page.entries, *this);
+    out["next"] = std::to_string(page.next);
+  }
+
+  void operator()(Writer& out, const api::OfferPage& page) const {
+    out.objects("offers", page.offers, *this);
+    out["next"] = std::to_string(page.next);
+  }
+
   // These stay inside the clients and the replicas.
-  template <api::OneOf<api::Elsewhere, api::Located, api::GroupInfo, api::StepTaken, api::SoldOut,
-                       api::FreezeInfo, api::SeatInfo, api::ListEntry, api::EntryPage,
-                       api::ListInfo, api::OfferPage>
-                T>
+  template <api::OneOf<api::Elsewhere, api::Located, api::GroupInfo, api::StepTaken> T>
   void operator()(Writer& /*out*/, const T& /*result*/) const {}
 
  private:
@@ -431,6 +466,14 @@ void write_result(Writer& out, const api::Result& result, Stamp stamp, const api
                   Neighbours* neighbours) {
   std::visit([&](const auto& held) { ResultWriter(stamp, index, neighbours)(out, held); }, result);
   write_stamp(out, stamp);
+}
+
+void write_hold(Writer& out, const api::HoldInfo& hold, const api::SeatIndex& index) {
+  out["hold"] = hold_letters(hold.hold);
+  out["buyer"] = std::to_string(hold.buyer);
+  put_places(out, hold.places, {index, hold.revision});
+  out["total"] = hold.total;
+  out["expires_at"] = time_letters(hold.deadline);
 }
 
 void write_change(Writer& out, const api::Change& change, api::Cursor cursor,

@@ -29,6 +29,7 @@ api::ListEvents listing_of(const std::vector<api::EventId>& dates);
 // Its ID, and a date's series.
 void write_event(Writer& out, api::EventId event);
 void write_stamp(Writer& out, Stamp stamp);
+void write_hold(Writer& out, const api::HoldInfo& hold, const api::SeatIndex& index);
 // `cursor` is the one that follows the change.
 void write_change(Writer& out, const api::Change& change, api::Cursor cursor,
                   const api::SeatIndex& index);
