@@ -108,3 +108,11 @@ The rests showed no gain there and made rebuilds longer, so they were left out.
 |---|---|
 | `a_new_replica_passes_over_a_damaged_source_which_then_rejoins` | The source now refuses, where the receiver did. The test waits for that, and also asserts that nothing was installed |
 | The simulator's random runs | Half of the seeds give replicas room to spill, some of it too small or damaged. It is drawn from a stream of its own |
+
+## A snapshot that the state outgrows
+
+`faults.Transfers.TwoTrimmedPast...` once failed under TSan, with a replica still fetching after 30 s. Polling each replica's status showed no stall. The test allows one chunk of 4 KiB at a time, so a fetch made 0.5 to 0.9 MB a second,
+while the load added 0.45 to the state. The replica that returned last had 8 MB to fetch and then 5 more, which took 18 s on a quiet machine. Each slower step before it makes that snapshot larger.
+
+Chunks grew only once a whole round had been outrun. They now also double each second in which the fetch gains less than twice what the state grows, as they do for entries.
+We did not double them whenever the log has passed the snapshot. That is true of every rebuild at the peak, and would lengthen the queue in front of the sale's bodies for nothing.

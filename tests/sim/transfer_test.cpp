@@ -240,6 +240,24 @@ TEST_P(Transfers, ASnapshotEndsThoughTheLogFirstOutrunsIt) {
   EXPECT_GT(report(b).counters.snapshots_installed, 0);
 }
 
+TEST_P(Transfers, ASnapshotThatTheStateOutgrowsSpeedsUpWithinItsFirstRound) {
+  setup.settings.retained_bytes = 64 * kKiB;
+  setup.settings.log_bytes = 512 * kKiB;
+  setup.settings.receive_slots = 1;
+  setup.settings.transfer_chunk_bytes = 4 * kKiB;
+  start();
+  node(b).kill();
+  load(1000);
+  wait(4s);
+  world->fabric().move_away(node(b).ip(), 20ms);
+  node(b).start();
+  until("wider chunks", [&] { return reached("chunks widened"); });
+  EXPECT_TRUE(node(b).machine().has_staged());
+  EXPECT_FALSE(reached("snapshot round repeated"));
+  until(
+      "catching up", [&] { return report(b).ready; }, 15s);
+}
+
 TEST_P(Transfers, ASnapshotEndsThoughPeersKeepLessThanARoundTripOfTheLog) {
   setup.settings.retained_bytes = 4 * kKiB;
   setup.settings.log_bytes = 32 * kKiB;

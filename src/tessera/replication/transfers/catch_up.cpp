@@ -16,8 +16,6 @@ constexpr Duration kLongestStandstill = 1s;
 // After this much of the wait, its pace on a full link is known.
 constexpr Duration kPaceShows = 200ms;
 constexpr Duration kLongestSnapshotDelay = 1500ms;
-// Spans several round trips of the longest path.
-constexpr Duration kLapTime = 1s;
 // An entry may wait one round trip for a free slot, and takes another to come.
 constexpr int kTripsBehind = 2;
 

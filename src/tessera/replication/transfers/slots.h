@@ -7,6 +7,9 @@
 
 namespace tessera::transfers {
 
+// A transfer's pace is judged over this time, which spans several round trips of the longest path.
+constexpr Duration kLapTime = 1s;
+
 // The receive slots. Each fetches one chunk, and belongs to a term, a run of its sender, and a
 // transfer number. Chunks are taken in the order asked. Nothing here ever waits for a slot.
 class Slots {

@@ -91,6 +91,22 @@ void SnapshotFetch::take_listing(ByteView bytes) {
   on_trial_ = false;
   snapshot_ = std::move(snapshot);
   meta_ = std::move(*meta);
+  begin_lap();
+}
+
+void SnapshotFetch::begin_lap() {
+  lap_ = {context_.now, bytes_left_, roster_[source_].status.commit};
+}
+
+// The state grows while it is fetched, so a fetch that does not outrun it by far takes round after
+// round. Each new entry is taken to add as many bytes as the earlier ones did on average.
+void SnapshotFetch::watch_pace() {
+  if (context_.now < lap_.began + kLapTime) return;
+  const uint64_t entries = lead(roster_[source_].status.commit, lap_.commit);
+  const uint64_t grown = entries * (bytes_ / (1 + lead(meta_.index, Index{})));
+  // A hollow replica logs the new entries itself, and so needs only one round.
+  if (!context_.hollow && lap_.bytes_left - bytes_left_ < 2 * grown) slots_.widen();
+  begin_lap();
 }
 
 void SnapshotFetch::take_file_chunk(const wire::FileChunk& chunk, Bytes bytes) {
@@ -140,6 +156,7 @@ std::optional<std::pair<Snapshot, CheckpointMeta>> SnapshotFetch::poll(Index log
   // Whether it is paused or its statuses are queued, more requests would only pile up.
   if (!roster_.alive(source_)) return std::nullopt;
   if (snapshot_) {
+    watch_pace();
     if (!ask_for_files(*snapshot_) || slots_.used() + *staging_ > 0) return std::nullopt;
     const wire::Status& source = roster_[source_].status;
     if (meta_.index < log_from) {

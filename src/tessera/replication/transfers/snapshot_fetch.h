@@ -42,6 +42,8 @@ class SnapshotFetch {
   [[nodiscard]] bool stalled() const;
   void take_listing(ByteView bytes);
   void take_file_chunk(const wire::FileChunk& chunk, Bytes bytes);
+  void begin_lap();
+  void watch_pace();
   // Returns whether everything has been asked for.
   bool ask_for_files(const Snapshot& snapshot);
 
@@ -71,6 +73,11 @@ class SnapshotFetch {
   uint64_t bytes_left_ = 0;
   uint64_t round_bytes_ = UINT64_MAX;
   bool rounds_shrink_ = true;
+  struct Lap {
+    Instant began;
+    uint64_t bytes_left = 0;
+    Index commit{};  // The source's.
+  } lap_;
   Instant next_listing_;
   // Until its first listing, a source that may be out of reach gets one try, if others are left.
   bool on_trial_;
