@@ -115,6 +115,9 @@ TEST(Seeds, SomePassWithSlowSnapshots) {
   reached_marks().clear();
   for (uint64_t seed = 1; seed <= 60; ++seed) expect_pass(seed, {.slow_snapshots = 5s});
   EXPECT_GT(reached_marks()["foothold taken"], 20);
+}
+
+TEST(Seeds, ThoseThatFailedWithSlowSnapshotsPass) {
   for (const uint64_t seed :
        {112,  184,  403,  550,  782,  939,   1273,   1619,    1636,    2167,    2393,
         3357, 3634, 4294, 6612, 9060, 10921, 710262, 2301863, 5302332, 8302931, 8401814})

@@ -607,10 +607,15 @@ TEST(LossSeeds, ASeedAlwaysGivesTheSameRun) {
     EXPECT_EQ(run_loss_seed(seed).fingerprint, run_loss_seed(seed).fingerprint) << "seed " << seed;
 }
 
-TEST(LossSeeds, TheFixedSetPasses) {
-  for (uint64_t seed = 1; seed <= 100; ++seed)
+// In parts of twenty seeds, which can run side by side.
+class LossSeedsFrom : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(LossSeedsFrom, TheFixedSetPasses) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + 20; ++seed)
     EXPECT_EQ(run_loss_seed(seed).violation, std::nullopt) << seed;
 }
+
+INSTANTIATE_TEST_SUITE_P(Twenty, LossSeedsFrom, testing::Values(1, 21, 41, 61, 81));
 
 TEST(LossSeeds, GroupsOfOnePass) {
   for (uint64_t seed = 1; seed <= 30; ++seed)
