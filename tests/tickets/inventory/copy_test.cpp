@@ -88,6 +88,34 @@ TEST_F(Copy, ALoadThatWasPreparedGoesWithItsCopy) {
   expect_a_true_copy();
 }
 
+TEST_F(Copy, AWaitingListFollowsAtEveryStage) {
+  create(one_row(4));
+  call(SetList{2});
+  BuyerId buyer = 0;
+  const auto go_on = [&] {
+    for (int joins = 0; joins < 2000; ++joins) call(JoinList{++buyer, {{1}}});
+    call(LeaveList{buyer - 5});
+    wait(1000);
+  };
+  for (const CopyStage stage : {CopyStage::kBulk, CopyStage::kMore, CopyStage::kImage}) {
+    go_on();
+    send(stage);
+  }
+  expect_a_true_copy();
+  go_on();
+  const CopyUpdate update = mark.advance(seats(), CopyStage::kChanges).value();
+  for (const KeyRange& range : update.ranges) {
+    store().view()->scan(all, range.from, [&](ByteView suffix, ByteView value) {
+      if (text_of(suffix) >= text_of(range.until)) return false;
+      target.receive(tenants::Pair{suffix, value});
+      return true;
+    });
+  }
+  target.restart();
+  EXPECT_EQ(target.seats().digest(), seats().digest());
+  EXPECT_EQ(target.seats().state().live_offers(), 2);
+}
+
 TEST_F(Copy, TheFeedMayTurnOverBeforeTheImage) {
   create(one_row(4));
   hold(1, {0, 1});

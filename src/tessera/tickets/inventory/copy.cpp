@@ -1,6 +1,7 @@
 #include "tessera/tickets/inventory/copy.h"
 
 #include "tessera/base/hooks.h"
+#include "tessera/tickets/inventory/waiting_list.h"
 
 namespace tessera::inventory {
 namespace {
@@ -35,6 +36,7 @@ std::optional<CopyUpdate> CopyMark::advance(Event& event, CopyStage stage) {
   const bool loaded = stage > CopyStage::kImage;
   const api::Cursor cursor = event.journal().cursor();
   const OrderNumber orders = event.state().orders().count();
+  const uint64_t list_records = event.list() != nullptr ? event.list()->records() : 0;
   if (loaded && cursor - cursor_ >= api::kFeedRetention) return std::nullopt;
   if (stage == CopyStage::kBulk) *this = {};
   stage == CopyStage::kImage ? event.save_image() : event.flush();
@@ -47,6 +49,7 @@ std::optional<CopyUpdate> CopyMark::advance(Event& event, CopyStage stage) {
   } else {
     if (!began_) ranges.push_back({{kLeapsTable}, {kLeapsTable + 1}});
     if (!event.bookmarks().empty()) ranges.push_back({{kBookmarksTable}, {kBookmarksTable + 1}});
+    if (list_records > list_records_) ranges.push_back(after(kListTable, list_records_));
     // A record may need the added places, and may erase a payload.
     if (event.additions() > additions_) ranges.push_back(after(kAdditionsTable, additions_));
     if (orders > orders_ && !TESSERA_PLANTED("late_payloads_left"))
@@ -57,12 +60,15 @@ std::optional<CopyUpdate> CopyMark::advance(Event& event, CopyStage stage) {
   if (stage == CopyStage::kImage) {
     ranges.push_back({{}, {kJournalTable}});
     update.time_to_load =
-        1us * (event.state().layout().seat_count + 4 * event.state().image_weight()) / 10;
+        1us *
+        (event.state().layout().seat_count + 4 * event.state().image_weight() + 6 * list_records) /
+        10;
   }
   began_ = true;
   cursor_ = cursor;
   orders_ = orders;
   additions_ = event.additions();
+  list_records_ = list_records;
   return update;
 }
 
@@ -86,6 +92,8 @@ void follow_copy(Event& event, ByteView suffix, ByteView value) {
   } else if (suffix.front() == kBookmarksTable) {
     Reader reader(value);
     event.set_bookmarks(read_stored<std::vector<Bookmark>>(reader, "an event's bookmarks"));
+  } else if (suffix.front() == kListTable) {
+    event.begin_list().follow(value);
   } else if (suffix.front() == kJournalTable) {
     api::Cursor cursor = event.journal().cursor();
     read_page(value, cursor, [&](UnixMs time, const record::Record& record) {

@@ -8,6 +8,9 @@ namespace tessera::inventory {
 // A smaller image loads in a few milliseconds, so a move does not wait to hear of that.
 constexpr size_t kLargeImageBytes = 256 * kKiB;
 
+// The same for a waiting list that has had fewer records.
+constexpr uint64_t kLargeListRecords = 20'000;
+
 // The keys under an event from one suffix up to another, which is the end if it is empty.
 struct KeyRange {
   Bytes from;
@@ -56,6 +59,7 @@ class CopyMark {
   api::Cursor cursor_ = 0;
   OrderNumber orders_ = 0;
   uint64_t additions_ = 0;
+  uint64_t list_records_ = 0;
   // Until the image.
   std::vector<api::Cursor> page_ends_;
   absl::btree_set<OrderNumber> erased_;

@@ -2,6 +2,10 @@
 
 #include <mutex>
 
+#include "tessera/base/hooks.h"
+#include "tessera/tickets/inventory/seat_owners.h"
+#include "tessera/tickets/inventory/waiting_list.h"
+
 namespace tessera::inventory {
 namespace {
 
@@ -18,6 +22,8 @@ Event::Event(state::Store& store, api::EventId id, std::shared_ptr<const Layout>
       state_(layout),
       journal_(store, id),
       venue_(std::make_unique<Venue>(Venue{std::move(layout)})) {}
+
+Event::~Event() = default;
 
 void Event::create() {
   store_.put(state::Key::of_event(id_, kManifestTable), venue_->first_layout->packed);
@@ -40,6 +46,10 @@ void Event::load(const state::View& view) {
               venue_->additions.push_back(copy_of(added));
               return true;
             });
+  view.scan(state::Key::of_event(id_, kListTable), {}, [&](ByteView /*end*/, ByteView page) {
+    begin_list().replay(page);
+    return true;
+  });
   if (const std::optional<Bytes> saved = view.get(state::Key::of_event(id_, kBookmarksTable)))
     expect_intact(Reader(*saved).get(venue_->bookmarks), "an event's bookmarks");
   if (!venue_->additions.empty())
@@ -53,6 +63,25 @@ void Event::load(const state::View& view) {
     std::visit([&](const auto& change) { state_.apply(time, change); }, record);
     return true;
   });
+}
+
+void Event::flush() {
+  journal_.flush();
+  if (list_) list_->flush();
+}
+
+WaitingList& Event::begin_list() {
+  if (!list_) list_ = std::make_unique<WaitingList>(store_, id_);
+  return *list_;
+}
+
+void Event::tell_list(const api::Places& freed) {
+  list_->line().note_freed(freed, state_.layout());
+}
+
+SeatOwners& Event::seat_owners() const {
+  if (!venue_->seat_owners) venue_->seat_owners = std::make_shared<SeatOwners>();
+  return *venue_->seat_owners;
 }
 
 std::function<api::Manifest()> Event::manifest() const {
@@ -152,7 +181,7 @@ Checksum Event::digest_of_seats() const {
   return checksum_of(
       encode(id_, venue_->first_layout->digest, journal_.cursor(), totals.sale, totals.total,
              totals.sections, totals.tiers, totals.pools, totals.revision, totals.channels),
-      checksum_of(state_.stock().states()).value);
+      checksum_of(state_.stock().states(), list_ ? list_->digest().value : 0).value);
 }
 
 Checksum Event::digest() const {
@@ -175,7 +204,7 @@ bool Event::expire_one(UnixMs now) {
   if (slot == kNoSlot) return false;
   const Hold& hold = state_.holds()[slot];
   const UnixMs deadline = state_.holds().deadline(hold);
-  if (deadline > now) return false;
+  if (deadline > now || (state_.frozen() && !TESSERA_PLANTED("frozen_hold_expires"))) return false;
   commit_freeing(deadline, record::Expired{hold.number, hold.places}, hold.number);
   return true;
 }
@@ -184,7 +213,8 @@ std::optional<UnixMs> Event::next_expiry(UnixMs now) const {
   const Holds& holds = state_.holds();
   const Slot slot = holds.next_due();
   if (slot == kNoSlot) return std::nullopt;
-  return std::min(holds.deadline(holds[slot]), now + state_.newest().terms.hold_ms);
+  const UnixMs of_new_hold = now + state_.newest().terms.hold_ms;
+  return state_.frozen() ? of_new_hold : std::min(holds.deadline(holds[slot]), of_new_hold);
 }
 
 void Event::consider_image() {
@@ -206,6 +236,7 @@ void Event::finish_image() {
 }
 
 void Event::save_image() {
+  flush();
   begin_image();
   finish_image();
 }

@@ -10,6 +10,9 @@
 
 namespace tessera::inventory {
 
+class SeatOwners;
+class WaitingList;
+
 // How many of an event's records in the feed of orders a consumer has acknowledged.
 struct Bookmark {
   api::Consumer consumer;
@@ -23,6 +26,7 @@ class alignas(kCacheLineBytes) Event {
  public:
   // Fresh. Follow with create or load.
   Event(state::Store& store, api::EventId id, std::shared_ptr<const Layout> layout);
+  ~Event();
   void create();
   void load(const state::View& view);
 
@@ -81,6 +85,14 @@ class alignas(kCacheLineBytes) Event {
   };
   [[nodiscard]] LastAvailability& last_availability() const { return venue_->last_availability; }
 
+  // Null unless it has one.
+  [[nodiscard]] const WaitingList* list() const { return list_.get(); }
+  [[nodiscard]] WaitingList* list() { return list_.get(); }
+  // The same, but it makes an empty one, whose first record must follow.
+  WaitingList& begin_list();
+  // For Read. Replicas need not agree on it.
+  [[nodiscard]] SeatOwners& seat_owners() const;
+
   // As in EventState.
   void join(Series& series) {
     state_.join(series);
@@ -105,12 +117,14 @@ class alignas(kCacheLineBytes) Event {
   // that do not go back to the general sale.
   template <class Record>
   void commit_freeing(UnixMs time, const Record& record, HoldNumber hold) {
+    if (list_) [[unlikely]]
+      tell_list(record.places);
     if (!state_.stock().has_homes()) return commit(time, record);
     const ChannelId origin = state_.channels().origin_of(hold);
     commit(time, record);
     show_withheld(time, record.places, origin);
   }
-  void flush() { journal_.flush(); }
+  void flush();
   // The store then has all of it, and a load has nothing to replay.
   void save_image();
 
@@ -127,6 +141,10 @@ class alignas(kCacheLineBytes) Event {
 
   // Time has gone from one to the other, and the live holds keep what they had left.
   void move_holds(UnixMs from, UnixMs to, UnixMs now);
+  // These two are in freezing.cpp. The second gives frozen holds the time that they have stood
+  // still, which must come before any deadline is set.
+  void set_frozen(bool frozen, UnixMs now);
+  void catch_up(UnixMs now);
   // Expires the hold that is due first. False if none is due.
   bool expire_one(UnixMs now);
   // No hold falls due before this, even one that is made or extended later. Nothing if none is
@@ -135,6 +153,7 @@ class alignas(kCacheLineBytes) Event {
 
  private:
   void show_withheld(UnixMs time, const api::Places& freed, ChannelId origin);
+  void tell_list(const api::Places& freed);
   void consider_image();
   void begin_image();
   void finish_image();
@@ -142,6 +161,7 @@ class alignas(kCacheLineBytes) Event {
 
   api::EventId id_;
   state::Store& store_;
+  std::unique_ptr<WaitingList> list_;
   std::unique_ptr<ImageDraft> draft_;
   api::Cursor image_cursor_ = 0;  // The draft's, if there is one.
   api::Cursor next_image_check_ = 0;
@@ -159,6 +179,7 @@ class alignas(kCacheLineBytes) Event {
     std::vector<uint64_t> edits_at_leaps;  // Empty while all are 0.
     std::vector<Bookmark> bookmarks;
     LastAvailability last_availability;
+    std::shared_ptr<SeatOwners> seat_owners;
   };
   std::unique_ptr<Venue> venue_;
 };

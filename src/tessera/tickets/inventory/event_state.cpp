@@ -197,11 +197,11 @@ void EventState::apply(UnixMs /*time*/, const record::Unblocked& unblocked) {
 void EventState::apply(UnixMs /*time*/, const record::Paused& paused) { paused_ = paused.paused; }
 
 void EventState::apply(UnixMs /*time*/, const record::Rewound& rewound) {
-  holds_.shift(-static_cast<int64_t>(rewound.ms));
+  shift_holds(-static_cast<int64_t>(rewound.ms));
 }
 
 void EventState::apply(UnixMs /*time*/, const record::Returned& returned) {
-  holds_.shift(static_cast<int64_t>(returned.ms));
+  shift_holds(static_cast<int64_t>(returned.ms));
 }
 
 void EventState::apply(UnixMs time, const record::Reblocked& reblocked) {

@@ -61,6 +61,14 @@ class EventState {
   }
   [[nodiscard]] bool has_ties() const { return ties_ != nullptr; }
   [[nodiscard]] bool cancelled() const { return ties_ && ties_->cancelled; }
+  [[nodiscard]] uint32_t live_offers() const { return ties_ ? ties_->live_offers : 0; }
+  // Whether its holds stand still, and what they have yet to get back for that. See freezing.cpp.
+  [[nodiscard]] bool frozen() const { return ties_ && ties_->still_since; }
+  [[nodiscard]] int64_t still_ms(UnixMs now) const;
+  // As callers see it.
+  [[nodiscard]] UnixMs deadline_at(const Hold& hold, UnixMs now) const {
+    return holds_.deadline(hold) + still_ms(now);
+  }
   // For the manifest.
   [[nodiscard]] std::vector<api::Channel> listed_channels() const;
   [[nodiscard]] bool passes_series_limit(api::BuyerId buyer, int64_t change) const;
@@ -121,6 +129,7 @@ class EventState {
   void apply(UnixMs time, const record::Passed& passed);
   void apply(UnixMs time, const record::Cancelled& cancelled);  // In cancelling.cpp.
   void apply(UnixMs /*time*/, const record::ShownRefund& /*shown*/) {}
+  void apply(UnixMs time, const record::Stilled& stilled);  // In freezing.cpp.
 
   // For ImageDraft: all that follows the holds and the orders.
   void write_image_end(Writer& image) const;
@@ -145,6 +154,7 @@ class EventState {
     count(buyer, sign * static_cast<int64_t>(count_of(places)));
   }
   Ties& ties();
+  void shift_holds(int64_t ms);
   // Comes before each change of an order.
   void note_edit(UnixMs time, OrderNumber number, api::RecordKind kind);
   void untie(HoldNumber hold, Fate fate);

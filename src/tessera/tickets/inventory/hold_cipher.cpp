@@ -1,6 +1,7 @@
 #include "tessera/tickets/inventory/hold_cipher.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "tessera/base/heritage.h"
 
@@ -37,6 +38,14 @@ void permute(const Aes& aes, std::span<HoldCipher::Word> words) {
 }  // namespace
 
 HoldCipher::HoldCipher(ByteView secret) : aes_(heritage_of(secret).holds) {}
+
+std::array<uint8_t, 32> HoldCipher::secret_of(api::EventId event, UnixMs time) const {
+  constexpr uint64_t kNoRound = uint64_t{1} << 63;  // No block of the Feistel network has it.
+  std::array<Aes::Block, 2> blocks{
+      {{event, kNoRound | 2 * time}, {event, kNoRound | (2 * time + 1)}}};
+  aes_.encipher(blocks);
+  return std::bit_cast<std::array<uint8_t, 32>>(blocks);
+}
 
 api::HoldId HoldCipher::id_of(api::EventId event, uint64_t number) const {
   Word word{event, number};

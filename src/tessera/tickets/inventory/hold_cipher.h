@@ -36,6 +36,9 @@ class HoldCipher {
   [[nodiscard]] api::HoldId id_of(api::EventId event, uint64_t number, Upcoming& upcoming) const;
   void decipher(std::span<Word> words) const;
 
+  // For the draw of a waiting list that begins at that time. Knowing it helps to guess no ID.
+  [[nodiscard]] std::array<uint8_t, 32> secret_of(api::EventId event, UnixMs time) const;
+
  private:
   struct Deciphered {
     api::EventId event = api::kCatalogue;

@@ -57,6 +57,7 @@ Status TiedWrite::allow_for(api::OrderRef replaced, api::BuyerId buyer, Write& w
   const Order& order = event->state().orders()[number];
   if (order.buyer != buyer) return Status::kOtherBuyer;
   const int64_t kept = signed_count_of(order.places) - signed_count_of(order.gone);
+  write.bond_ = Bond::kExchange;
   write.replaced_ = {event == &event_ ? kept : 0, kept};
   return Status::kOk;
 }

@@ -70,11 +70,11 @@ Result TiedWrite::run(api::HoldPackage& command) {
   }
   int64_t places = 0;
   for (size_t at = 0; at < plans.size(); ++at) {
-    Result offer = write_to(*plans[at].date).offer(command.buyer, command.parts[at]);
-    auto* held = std::get_if<api::Held>(&offer);
+    Result quote = write_to(*plans[at].date).quote(command.buyer, command.parts[at]);
+    auto* held = std::get_if<api::Held>(&quote);
     if (held == nullptr) {
-      auto* conflict = std::get_if<api::Conflict>(&offer);
-      return api::PartRefused{command.parts[at].event, status_of(offer),
+      auto* conflict = std::get_if<api::Conflict>(&quote);
+      return api::PartRefused{command.parts[at].event, status_of(quote),
                               conflict != nullptr ? std::move(*conflict) : api::Conflict{}};
     }
     places += static_cast<int64_t>(count_of(held->places));
@@ -95,7 +95,7 @@ api::Held TiedWrite::grant(api::BuyerId buyer, Plans& plans) {
   held.parts.reserve(plans.size());
   for (auto& [date, places, channel] : plans) {
     const HoldNumber part = date->state().holds().issued() + 1;
-    write_to(*date).show_standing(places.standing, channel);
+    write_to(*date).prepare_hold(places.standing, channel);
     date->commit(now_, record::HeldTied{{part, buyer, places, channel}, for_ms, Bond::kPart});
     const api::Money total = date->state().price_of(places, part);
     package.parts.push_back({api::date_of(date->id()), part, total});
@@ -103,6 +103,7 @@ api::Held TiedWrite::grant(api::BuyerId buyer, Plans& plans) {
     held.parts.push_back({date->id(), total, 0, std::move(places), date->shown_revision()});
   }
   held.total = package.total();
+  event_.catch_up(now_);
   event_.commit(now_, record::HeldTied{{number, buyer}, for_ms, Bond::kNone, std::move(package)});
   return held;
 }
@@ -117,6 +118,7 @@ Result TiedWrite::run(api::Extend& command) {
   const UnixMs deadline = now_ + extended->expires_in_ms;
   for (const Package::Part& part : package->parts) {
     Event& date = *date_of(part);
+    date.catch_up(now_);
     const Holds& holds = date.state().holds();
     if (holds.deadline(holds[holds.find(part.hold)]) < deadline)
       date.commit(now_, record::Extended{part.hold, deadline});

@@ -92,6 +92,10 @@ struct ToChange {
     change.rewound_ms = returned.ms;
     return change;
   }
+  Change operator()(const record::Stilled& stilled) const {
+    const auto ms = static_cast<uint64_t>(std::abs(stilled.ms));
+    return stilled.ms < 0 ? (*this)(record::Rewound{ms}) : (*this)(record::Returned{ms});
+  }
   Change operator()(const record::Erased& erased) const {
     Change change = plain(ChangeKind::kErased);
     change.order = erased.order;
@@ -239,15 +243,16 @@ void Read::run(const api::ReadManifest& command) const {
   });
 }
 
-api::HoldInfo Read::describe_hold(Slot slot) const {
-  const Hold& hold = state_.holds()[slot];
-  const Package* package = state_.package_of(hold.number);
-  return {event_.id_of(hold.number, cipher_),
+api::HoldInfo describe_hold(const Event& event, Slot slot, const HoldCipher& cipher, UnixMs now) {
+  const EventState& state = event.state();
+  const Hold& hold = state.holds()[slot];
+  const Package* package = state.package_of(hold.number);
+  return {event.id_of(hold.number, cipher),
           hold.buyer,
           hold.places,
-          package != nullptr ? package->total() : state_.price_of(hold.places, hold.number),
-          state_.holds().deadline(hold),
-          event_.shown_revision(state_.revision_of(hold.number))};
+          package != nullptr ? package->total() : state.price_of(hold.places, hold.number),
+          state.deadline_at(hold, now),
+          event.shown_revision(state.revision_of(hold.number))};
 }
 
 api::Held Read::describe_package(Slot slot) const {
@@ -399,6 +404,10 @@ void Read::run(const api::ExportOrders& command) const {
     // An empty page would be the end. This makes its client try other replicas.
     return Answer{wire::ParcelAnswer::kNoRoom, copy_of(bytes_of(api::kDamagedPage))};
   });
+}
+
+void Read::run(const api::ReadFreeze& /*command*/) const {
+  reply_.now(api::FreezeInfo{state_.frozen()});
 }
 
 void Read::run(const api::ReadBlocks& command) const {

@@ -37,6 +37,8 @@ struct Reply {
 // Without its payload.
 api::Order describe_order(const Event& event, OrderNumber id);
 
+api::HoldInfo describe_hold(const Event& event, Slot slot, const HoldCipher& cipher, UnixMs now);
+
 api::PastPrices past_prices_of(const Event& event);
 
 // One read of one event. Each run() replies exactly once.
@@ -55,9 +57,13 @@ class Read {
   void run(const api::ReadChanges& command) const;
   void run(const api::ExportOrders& command) const;
   void run(const api::ReadBlocks& command) const;
+  void run(const api::ReadFreeze& command) const;
+  void run(const api::ReadSeat& command) const;
 
  private:
-  [[nodiscard]] api::HoldInfo describe_hold(Slot slot) const;
+  [[nodiscard]] api::HoldInfo describe_hold(Slot slot) const {
+    return inventory::describe_hold(event_, slot, cipher_, reply_.stamp.time);
+  }
   [[nodiscard]] api::Held describe_package(Slot slot) const;
   void read_order(OrderNumber id) const;
 

@@ -182,10 +182,16 @@ struct ShownRefund {
   api::Revision revision = 0;
 };
 
+// Moves the live holds by the time that they have stood still, and freezes or thaws them.
+struct Stilled {
+  int64_t ms = 0;
+  bool frozen = false;
+};
+
 // The order is the encoding. The views point into a command or a page.
 using Record =
     std::variant<Held, Extended, Released, Expired, Sold, Refunded, Blocked, Unblocked, Paused,
                  Rewound, Shown, Reblocked, Amended, SetAside, Opened, Erased, Returned, HeldTied,
-                 SoldTied, Repacked, RefundedTied, Passed, Cancelled, ShownRefund>;
+                 SoldTied, Repacked, RefundedTied, Passed, Cancelled, ShownRefund, Stilled>;
 
 }  // namespace tessera::inventory::record

@@ -39,6 +39,10 @@ class Stock {
 
   // False while every home is the general sale.
   [[nodiscard]] bool has_homes() const { return homes_ != nullptr; }
+  [[nodiscard]] api::SeatState state_of(api::SeatNumber seat) const {
+    return static_cast<api::SeatState>(
+        states_[seat / kStatesPerWord] >> (seat % kStatesPerWord * 2) & 3);
+  }
   [[nodiscard]] bool is_taken(api::SeatNumber seat) const {
     return state_of(seat) == api::SeatState::kHeld || state_of(seat) == api::SeatState::kSold;
   }
@@ -108,10 +112,6 @@ class Stock {
     std::vector<Pool> pools;
   };
 
-  [[nodiscard]] api::SeatState state_of(api::SeatNumber seat) const {
-    return static_cast<api::SeatState>(
-        states_[seat / kStatesPerWord] >> (seat % kStatesPerWord * 2) & 3);
-  }
   [[nodiscard]] Home home_of(api::SeatNumber seat) const {
     return homes_ ? homes_->seats[seat] : 0;
   }

@@ -28,6 +28,7 @@ enum Tables : state::Table {
   kPayloadTable = 6,     // order ID -> the purchase's payload, unless it is empty
   kLeapsTable = 8,       // -> its Numbering's leaps, if any; its revisions'; its edits at each
   kAdditionsTable = 9,   // their count so far -> an api::Addition
+  kListTable = 10,       // the count of records at a page's end -> that page of its WaitingList
   kBookmarksTable = 11,  // -> its Bookmarks, if any
   kLabelsTable = 15,  // in a series: an archived date's number -> its last answer to ReadManifest
 };

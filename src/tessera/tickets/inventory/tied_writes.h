@@ -25,6 +25,8 @@ class TiedWrite {
   }
   // In cancelling.cpp.
   api::Result run(api::CancelEvent& command);
+  api::Result run(api::FreezeHolds& /*command*/) { return set_frozen(true); }
+  api::Result run(api::ThawHolds& /*command*/) { return set_frozen(false); }
   // In order_changes.cpp. The others are in packages.cpp.
   api::Result run(api::ChangeOrder& command);
   api::Result run(api::HoldPackage& command);
@@ -51,6 +53,7 @@ class TiedWrite {
   }
   [[nodiscard]] Event& series() const { return *neighbours_(api::tenant_of(event_.id())); }
 
+  api::Result set_frozen(bool frozen);  // In freezing.cpp.
   // Each gives the refusal, if there is one.
   std::optional<api::Result> find_dates(const api::HoldPackage& command, Plans& plans);
   static std::optional<api::Result> name_same_seats(const api::Best& wanted,

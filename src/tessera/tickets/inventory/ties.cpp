@@ -36,6 +36,7 @@ const typename Map::mapped_type* entry_in(const Map& map, uint64_t key) {
 void Ties::set_bond(HoldNumber hold, Bond bond) {
   const unsigned change = static_cast<unsigned>(bond) ^ static_cast<unsigned>(bond_of(hold));
   if (change == 0) return;
+  live_offers += int{bond == Bond::kOffer} - int{bond_of(hold) == Bond::kOffer};
   if (bonds.size() <= hold / 4) bonds.resize(hold / 4 + 1);
   bonds[hold / 4] ^= change << (hold % 4 * 2);
 }
@@ -43,13 +44,15 @@ void Ties::set_bond(HoldNumber hold, Bond bond) {
 void Ties::write_image(Writer& image) const {
   write_map(image, packages);
   write_map(image, lineages);
-  image.put(bonds, listed_channels, cancelled);
+  image.put(bonds, listed_channels, cancelled, still_since);
 }
 
 void Ties::read_image(Reader& image) {
   read_map(image, packages);
   read_map(image, lineages);
-  expect_intact(image.get(bonds, listed_channels, cancelled), "an event's ties");
+  expect_intact(image.get(bonds, listed_channels, cancelled, still_since), "an event's ties");
+  for (HoldNumber hold = 0; hold < 4 * bonds.size(); ++hold)
+    live_offers += bond_of(hold) == Bond::kOffer ? 1 : 0;
 }
 
 Ties& EventState::ties() {
@@ -92,6 +95,8 @@ void EventState::untie(HoldNumber hold, Fate fate) {
 void EventState::apply(UnixMs time, const record::HeldTied& tied) {
   add_hold(tied.held, time + tied.for_ms);
   ties().set_bond(tied.held.hold, tied.bond);
+  // If the event is frozen, its holds have just caught up, or there were none.
+  if (frozen()) ties_->still_since = time;
   if (tied.package) ties_->packages.emplace(tied.held.hold, *tied.package);
 }
 

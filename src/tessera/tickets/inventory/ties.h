@@ -80,12 +80,15 @@ enum class Bond : uint8_t {
   kNone,
   kPart,      // Of a package.
   kExchange,  // It may have taken its buyer past a limit.
+  kOffer,     // The waiting list has made it, so it counts against the cap.
 };
 
 struct Ties {
   Series* series = nullptr;
   bool cancelled = false;
-  Bytes bonds;  // Two bits for each hold, up to the last that had one.
+  std::optional<UnixMs> still_since;  // While the holds are frozen: when they last caught up.
+  uint32_t live_offers = 0;           // It follows from the bonds.
+  Bytes bonds;                        // Two bits for each hold, up to the last that had one.
   absl::flat_hash_map<HoldNumber, Package> packages;  // Live or bought.
   absl::node_hash_map<OrderNumber, api::Lineage> lineages;
   // As of the newest revision, if refunds have sent seats to them since. That begins no revision,
@@ -101,7 +104,7 @@ struct Ties {
   // As EventState::image_weight. It is 0 only if there is nothing to save.
   [[nodiscard]] size_t size() const {
     return (bonds.size() + 15) / 16 + packages.size() + lineages.size() +
-           (listed_channels || cancelled ? 1 : 0);
+           (listed_channels || cancelled || still_since ? 1 : 0);
   }
   void write_image(Writer& image) const;
   void read_image(Reader& image);

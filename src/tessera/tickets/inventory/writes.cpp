@@ -1,8 +1,10 @@
 #include "tessera/tickets/inventory/writes.h"
 
 #include "tessera/base/check.h"
+#include "tessera/base/hooks.h"
 #include "tessera/compat/inventory/quirks.h"
 #include "tessera/tickets/inventory/runs.h"
+#include "tessera/tickets/inventory/waiting_list.h"
 
 namespace tessera::inventory {
 
@@ -107,20 +109,34 @@ Result Write::run(api::HoldBest& command) {
   return grant(command.buyer, places);
 }
 
-Result Write::offer(api::BuyerId buyer, api::Wish& wish) {
+Result Write::quote(api::BuyerId buyer, api::Wish& wish) {
   TESSERA_CHECK(state_.series() != nullptr);
-  only_offers_ = true;
+  only_quotes_ = true;
   if (!wish.best) return hold_named(buyer, {std::move(wish.seats), wish.standing}, wish.channel);
   const auto [count, section, tier, allow_split] = *wish.best;
   api::HoldBest best{buyer, count, section, tier, allow_split, wish.standing, wish.channel};
   return run(best);
 }
 
-// Standing places have no names, so the feed must say that these were not among the free ones.
-void Write::show_standing(api::Standing standing, ChannelId channel) {
+Status Write::make_offer(api::BuyerId buyer, const api::Wanted& wanted) {
+  bond_ = Bond::kOffer;
+  if (wanted.standing.count > 0) return status_of(hold_named(buyer, {{}, wanted.standing}, {}));
+  const auto [count, section, tier, allow_split] = wanted.best;
+  api::HoldBest best{buyer, count, section, tier, allow_split};
+  return status_of(run(best));
+}
+
+void Write::prepare_hold(api::Standing standing, ChannelId channel) {
+  event_.catch_up(now_);
+  // Standing places have no names, so the feed must say that these were not among the free ones.
   if (channel != kGeneralSale && standing.count > 0 &&
       !quirk::kChannelHoldsUnshown.in(request_.format))
     event_.commit(now_, record::Shown{{{}, standing}, false, state_.revision()});
+}
+
+bool Write::is_wanted(const api::Places& places) {
+  return bond_ != Bond::kOffer && channel_ == kGeneralSale && !TESSERA_PLANTED("hold_jumps_list") &&
+         event_.list()->line().wants(places, state_.layout(), state_.stock());
 }
 
 Result Write::grant(api::BuyerId buyer, api::Places& places) {
@@ -130,20 +146,21 @@ Result Write::grant(api::BuyerId buyer, api::Places& places) {
       state_.stock().free_standing(standing.pool, channel_) < standing.count) {
     return Status::kSoldOut;
   }
+  if (event_.list() != nullptr && is_wanted(places)) [[unlikely]]
+    return Status::kOthersWaiting;
   const auto count = static_cast<int64_t>(count_of(places));
-  const Replaced replaced = replaced_.value_or(Replaced{});
-  if (state_.passes_limit(buyer, count - replaced.in_event)) return Status::kOverLimit;
+  if (state_.passes_limit(buyer, count - replaced_.in_event)) return Status::kOverLimit;
   if (state_.series() != nullptr) [[unlikely]] {
-    if (only_offers_) return api::Held{.places = std::move(places)};
-    if (state_.passes_series_limit(buyer, count - replaced.in_series))
+    if (only_quotes_) return api::Held{.places = std::move(places)};
+    if (state_.passes_series_limit(buyer, count - replaced_.in_series))
       return Status::kOverSeriesLimit;
   }
   const HoldNumber number = state_.holds().issued() + 1;
-  show_standing(standing, channel_);
-  if (replaced_) [[unlikely]] {
-    event_.commit(
-        now_,
-        record::HeldTied{{number, buyer, places, channel_}, newest.terms.hold_ms, Bond::kExchange});
+  if (channel_ != kGeneralSale || state_.frozen()) [[unlikely]]
+    prepare_hold(standing, channel_);
+  if (bond_ != Bond::kNone || state_.frozen()) [[unlikely]] {
+    event_.commit(now_,
+                  record::HeldTied{{number, buyer, places, channel_}, newest.terms.hold_ms, bond_});
   } else {
     event_.commit(now_, record::Held{number, buyer, places, channel_});
   }
@@ -158,6 +175,7 @@ Result Write::run(api::Extend& command) {
   const Slot slot = holds.find(number);
   if (slot == kNoSlot) return refusal_for(holds, number);
 
+  event_.catch_up(now_);
   const Revision& granted = state_.terms_of(number);
   const Hold& hold = holds[slot];
   const UnixMs cap = holds.first_deadline(hold) - granted.terms.hold_ms + granted.max_hold_ms();

@@ -26,13 +26,16 @@ class Write {
   api::Result run(api::Purchase& command);
   api::Result run(api::Refund& command);
 
+  // For the waiting list: the hold that the buyer would get by asking, were nobody waiting.
+  api::Status make_offer(api::BuyerId buyer, const api::Wanted& wanted);
+
  private:
   friend class TiedWrite;
 
   // What a hold would give, but for its ID. It changes nothing.
-  api::Result offer(api::BuyerId buyer, api::Wish& wish);
-  // Comes before the record of a hold.
-  void show_standing(api::Standing standing, ChannelId channel);
+  api::Result quote(api::BuyerId buyer, api::Wish& wish);
+  // Comes before the record of a hold, unless that is a plain one in the general sale.
+  void prepare_hold(api::Standing standing, ChannelId channel);
   // Stores the request's payload for the next order. The record must follow.
   record::Sold prepare_sale(HoldNumber hold, const api::Places& places, std::string_view reference);
 
@@ -46,6 +49,8 @@ class Write {
   [[nodiscard]] api::Status too_few(FreeSeats::Filter filter) const;
   [[nodiscard]] api::Purchased first_receipt_of(OrderNumber order) const;
   api::Result hold_named(api::BuyerId buyer, api::Places places, std::string_view channel);
+  // Whether the waiting list has the first claim to any of them.
+  [[nodiscard]] bool is_wanted(const api::Places& places);
   // The seats are known to be free.
   api::Result grant(api::BuyerId buyer, api::Places& places);
 
@@ -55,13 +60,14 @@ class Write {
   const Request& request_;
   UnixMs now_;
   ChannelId channel_ = kGeneralSale;
-  bool only_offers_ = false;
+  Bond bond_ = Bond::kNone;  // For the hold.
+  bool only_quotes_ = false;
   // For the hold of an exchange: how many places it replaces.
   struct Replaced {
     int64_t in_event = 0;
     int64_t in_series = 0;
   };
-  std::optional<Replaced> replaced_;
+  Replaced replaced_;
 };
 
 }  // namespace tessera::inventory

@@ -60,8 +60,7 @@ void Custody::pass_time(const EntryStart& entry) {
   holdings_.tenants.set_format(entry.format);
   doubt_ms_ = entry.doubt_ms;
   const UnixMs before = group.time();
-  const bool stands_still =
-      entry.time < before || (entry.stepped && holdings_.tenants.has_live_holds());
+  const bool stands_still = entry.time < before || (entry.stepped && group.feels_time());
   if (entry.stepped) {
     const uint64_t skipped_ms = group.skip_to(entry.time);
     if (quirk::kFreezeAgesHolds.in(entry.format)) quirk::note_gap(holdings_.tenants, skipped_ms);

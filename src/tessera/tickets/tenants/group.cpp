@@ -73,6 +73,7 @@ Group::Group(state::Store& store, GroupId id, ByteView secret, ForEach for_each)
   raise_format(kOldestFormat);
   tenants_.set_first_epoch(own_.first_epoch);
   tenants_.set_format(format_);
+  tenants_.reset_rounds();
 }
 
 void Group::raise_format(uint8_t format) {
@@ -85,6 +86,7 @@ uint64_t Group::skip_to(UnixMs now) {
   const UnixMs before = own_.time.value_or(now);
   if (now <= before || stands_still()) return 0;
   tenants_.move_holds(before, now);
+  tenants_.run_rounds(now, now);
   return now - before;
 }
 
@@ -94,13 +96,14 @@ uint64_t Group::advance(UnixMs now) {
   // the log's time sets them further apart, once it is more than a copy of the backup's.
   const bool leaps = own_.restored_at && now != before;
   if (leaps) leap(now);
+  if (now < before) tenants_.reset_rounds();
   if (stands_still()) [[unlikely]] {
     still_since_ = still_since_.value_or(before);
     // Each return is a change in the feeds, and a spare may be read for weeks. So the rest of the
     // time comes back at once, with the first write.
     if (leaps) return_still_time();
   } else {
-    if (now < before) tenants_.move_holds(before, now);
+    now < before ? tenants_.move_holds(before, now) : tenants_.run_rounds(before, now);
     tenants_.expire_holds(now);
   }
   tenants_.sweep(now);

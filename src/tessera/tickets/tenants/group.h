@@ -40,14 +40,19 @@ class Group {
   // ---- Time ----
 
   [[nodiscard]] UnixMs time() const { return own_.time.value_or(0); }
-  // Expires the holds that are due. Comes before each entry's requests, whose stamps have this
-  // time. A time before the last moves the live holds back with it, and it returns by how much.
+  // Expires the holds that are due, and makes the waiting lists' offers. Comes before each entry's
+  // requests, whose stamps have this time. A time before the last moves the live holds back with
+  // it, and it returns by how much.
   uint64_t advance(UnixMs now);
   // Comes before advance if the time since the last entry is to age no hold. It moves the live
   // holds forward, and returns by how much.
   uint64_t skip_to(UnixMs now);
-  // Whether entries are needed just to expire holds.
-  [[nodiscard]] bool ages_holds() { return !own_.spare && tenants_.has_live_holds(); }
+  // Whether time alone can change an event: a hold is live, or a waiting list has work ahead.
+  [[nodiscard]] bool feels_time() {
+    return tenants_.has_live_holds() || tenants_.awaits_round(time());
+  }
+  // Whether entries are needed just for that.
+  [[nodiscard]] bool ages_holds() { return !own_.spare && feels_time(); }
   // A spare of an earlier format ages its holds, unless skip_to comes before each advance.
   [[nodiscard]] bool needs_gaps_returned() {
     return own_.spare && !stands_still() && tenants_.has_live_holds();

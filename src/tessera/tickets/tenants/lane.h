@@ -34,6 +34,8 @@ struct Lane {
   std::shared_ptr<inventory::Layouts> layouts = std::make_shared<inventory::Layouts>();
   Bytes answer;  // Kept for its memory.
 
+  // When waiting lists may next have something to do. None of their events is dormant.
+  absl::btree_set<Alarm> rounds;
   // Work that events have left for later. Each list may still name some that have gone since.
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms;  // The order of expiry.
   std::vector<api::EventId> unsaved;  // They have a page to flush at the next checkpoint.

@@ -1,5 +1,7 @@
 // Takes each command of the inventory to its rules.
 #include "tessera/tickets/inventory/corrections.h"
+#include "tessera/tickets/inventory/list_rules.h"
+#include "tessera/tickets/inventory/list_view.h"
 #include "tessera/tickets/inventory/order_feed.h"
 #include "tessera/tickets/inventory/reads.h"
 #include "tessera/tickets/inventory/tied_writes.h"
@@ -14,12 +16,9 @@ using api::Status;
 namespace {
 
 template <class T>
-concept Unbuilt = api::ListCommand<T> ||
-    api::OneOf<T, api::FreezeHolds, api::ThawHolds, api::ReadFreeze, api::ReadSeat>;
+concept OwnWrite = !api::ReadCommand<T> && !api::PlacementCommand<T>;
 template <class T>
-concept OwnWrite = !Unbuilt<T> && !api::ReadCommand<T> && !api::PlacementCommand<T>;
-template <class T>
-concept OwnRead = !Unbuilt<T> && api::ReadCommand<T> && !api::PlacementCommand<T>;
+concept OwnRead = api::ReadCommand<T> && !api::PlacementCommand<T>;
 
 // Null unless it is what a series is created with.
 std::shared_ptr<const inventory::Layout> series_layout(ByteView packed_manifest) {
@@ -84,6 +83,25 @@ Result sell(Turn& turn, T& command, const Request& request, UnixMs now) {
   }
 }
 
+template <class T>
+Result operate(Turn& turn, T& command, const Request& request, UnixMs now) {
+  inventory::Event& event = *turn.seats();
+  turn.reset_alarm();  // A thaw, or a shorter hold time, may bring the next expiry nearer.
+  if (event.list() != nullptr) inventory::ListRules(event, turn.cipher(), now).expect_correction();
+  if constexpr (std::same_as<T, api::Resume>) {
+    // This has the dates tended afterwards, whose waiting lists go on with the series.
+    if (api::is_series(event.id()) && event.state().series() != nullptr) {
+      for (const auto& [number, date] : event.state().series()->events)
+        std::ignore = turn.neighbour(date->id());
+    }
+  }
+  if constexpr (requires(inventory::Correction rules) { rules.run(command); }) {
+    return inventory::Correction(event, request.format, now).run(command);
+  } else {
+    return sell(turn, command, request, now);
+  }
+}
+
 }  // namespace
 
 template <class T>
@@ -125,9 +143,10 @@ Result Group::run(Turn& turn, T& command, const Request& request, UnixMs now) {
     if (event == nullptr) return Status::kUnknownEvent;
     if constexpr (std::same_as<T, api::Archive>) {
       return archive_event(turn, command, request, now);
-    } else if constexpr (api::OperatorCommand<T> && !std::same_as<T, api::CancelEvent>) {
-      turn.reset_alarm();  // The hold time may become shorter.
-      return inventory::Correction(*event, request.format, now).run(command);
+    } else if constexpr (api::ListCommand<T>) {
+      return inventory::ListRules(*event, turn.cipher(), now).run(command);
+    } else if constexpr (api::OperatorCommand<T>) {
+      return operate(turn, command, request, now);
     } else {
       return sell(turn, command, request, now);
     }
@@ -162,6 +181,7 @@ Status Group::create(Turn& turn, const Request& request, ByteView packed_manifes
   if (series != nullptr && layout->decimals != series->first_layout().decimals)
     return Status::kInvalid;
   note_created(turn.create(std::move(layout)), request.format, now);
+  if (series != nullptr && series->state().frozen()) turn.seats()->set_frozen(true, now);
   return Status::kOk;
 }
 
@@ -226,6 +246,8 @@ void Group::read(const Show* show, const Request& request, Stamp stamp, AnswerSi
       reply.now(catalogue_.run(parsed));
     } else if (show == nullptr || show->seats() == nullptr) {
       reply.now(Status::kUnknownEvent);
+    } else if constexpr (api::ListCommand<T>) {
+      reply.now(inventory::ListView(*show->seats(), tenants_.cipher(), stamp.time).run(parsed));
     } else {
       if constexpr (std::same_as<T, api::ReadChanges>) {
         if (parsed.limit > 0 && has_lost(*show->seats(), parsed.after))

@@ -48,6 +48,7 @@ void Show::drop() {
   set_seats(nullptr);
   dormant_ = false;
   alarm_.reset();
+  set_round(std::nullopt);
   copying_ = nullptr;
   lane_->store.drop_event(id());
   lane_->store.erase(presence_key(id()));
@@ -62,6 +63,7 @@ void Show::archive() {
 
 void Show::put_to_sleep() {
   dormant_ = true;
+  set_round(std::nullopt);
   save_presence(seats_ || !api::is_date(id()) ? Presence::kDormant : Presence::kComing);
 }
 
@@ -104,9 +106,12 @@ Chore Show::receive(const Item& item) {
   } else if (pair != nullptr) {
     lane_->store.put(state::Key::whole_event(id()).add(pair->suffix), pair->value);
     results_.note_copied(pair->suffix, pair->value);
+    if (pair->suffix.front() == inventory::kListTable)
+      copying().large |=
+          state::number_in(ByteView(pair->suffix).subspan(1)) > inventory::kLargeListRecords;
     if (pair->suffix.front() != inventory::kImageTable) return nullptr;
     begin_load();
-    copying_->large = pair->value.size() > inventory::kLargeImageBytes;
+    copying_->large |= pair->value.size() > inventory::kLargeImageBytes;
     return [loading = copying_->loading] { loading.wait(); };
   } else if (const auto* gone = std::get_if<Gone>(&item)) {
     inventory::erase_in_copy(lane_->store, id(), gone->suffix);
@@ -124,7 +129,7 @@ Chore Show::receive(const Item& item) {
 }
 
 Chore Show::long_load() const {
-  if (!copying_ || !copying_->large) return nullptr;
+  if (!copying_ || !copying_->loaded || !copying_->large) return nullptr;
   return [loading = copying_->loading] { loading.wait(); };
 }
 

@@ -74,8 +74,11 @@ class Show {
   void drop();
   void archive();
 
-  // Notes the work that a change of the seats may have left: an expiry, and a page to save.
+  // Notes the work that a change of the seats may have left: an expiry, a round of its waiting
+  // list, and a page to save.
   void tend(UnixMs now) {
+    if (seats_->list() != nullptr) [[unlikely]]
+      tend_list(now);
     if (!alarm_) {
       if (const std::optional<UnixMs> next = seats_->next_expiry(now)) set_alarm(*next);
     }
@@ -86,6 +89,9 @@ class Show {
     listed = true;
   }
   void set_alarm(UnixMs time);
+  // These two are in rounds.cpp.
+  void tend_list(UnixMs now);
+  void set_round(std::optional<UnixMs> time);
   void save_presence(inventory::Presence presence);
   Copying& copying();
   void begin_load();
@@ -101,6 +107,7 @@ class Show {
   bool unswept_ = false;
   results::Results results_;
   std::unique_ptr<Copying> copying_;
+  std::optional<UnixMs> round_;  // As in the lane.
 };
 
 // What a write with a new ID may do to its event. No request changes seats in any other way.

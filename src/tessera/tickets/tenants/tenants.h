@@ -73,6 +73,14 @@ class Tenants {
   [[nodiscard]] bool has_live_holds() { return next_to_ring() != nullptr; }
   // The live holds keep the time that they had left.
   void move_holds(UnixMs from, UnixMs to);
+  // These three are in rounds.cpp. The first runs the waiting lists' rounds of the milliseconds
+  // after `after`, up to `now`, each after the expiries of its time. Earlier rounds are passed
+  // over.
+  void run_rounds(UnixMs after, UnixMs now);
+  // After a load or a step back of time: any list may have something to do in its next round.
+  void reset_rounds();
+  // As in ListRules, for any of them.
+  [[nodiscard]] bool awaits_round(UnixMs now);
   // Lets `leap` change the numbering of each live or dormant event, after a restore.
   void renumber(absl::FunctionRef<void(inventory::Event& event, bool in_transit)> leap);
   // Once for each entry. It does a few microseconds of giving back what idle clients and vacant
@@ -107,6 +115,8 @@ class Tenants {
   void foresee_command(const Request& request, const inventory::Event& event, Foreseen& write);
   void load_seats(ForEach for_each);
   void load_results(ForEach for_each);
+  // What the event shows while its group's time is `now`.
+  [[nodiscard]] UnixMs time_of(api::EventId event, UnixMs now) const;
   // The event of the first alarm, or null. Alarms with nothing to expire are dropped on the way.
   Show* next_to_ring();
   // Tops up due_ with events whose alarms have rung. False if it stays empty.

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "tessera/tickets/inventory/list_positions.h"
+#include "tessera/tickets/inventory/stock.h"
+
+namespace tessera::inventory {
+
+// A waiting list's entries, and which of those that wait is the first to fit the free places.
+//
+// Entries that ask for the same share a queue, in which only the first matters. Queues that draw on
+// the same places share a scope: a section and a tier, either of which may be "any", or a pool. So
+// the venue bounds both numbers, whatever buyers ask for.
+//
+// Each scope in which something may fit has a bid: no entry that fits there is ahead of it. Taking
+// places leaves all bids true. Freeing places, or joining, resets those of a few scopes. So finding
+// an offer looks at a few scopes, and an entry that does not fit costs nothing while it waits.
+// Bids are only a cache, and differ between replicas.
+class Line {
+ public:
+  [[nodiscard]] const Entries& entries() const { return entries_; }
+  [[nodiscard]] uint32_t waiting() const { return positions_.waiting(); }
+  [[nodiscard]] const api::Wanted& wanted_in(QueueNumber queue) const {
+    return queues_[queue].wanted;
+  }
+  // The entry must be waiting.
+  [[nodiscard]] uint32_t position_of(const Entry& entry) const;
+
+  // The buyer must not be waiting. Without a lot, it goes to the back.
+  EntryNumber join(api::BuyerId buyer, const api::Wanted& wanted, std::optional<Rank> lot);
+  // For a waiting entry. The caller gives it its new stage.
+  Entry& take_out(EntryNumber number);
+
+  // One of these must come whenever places become free in the general sale.
+  void note_freed(const api::Places& places, const Layout& layout);
+  void note_any_freed();
+
+  // False only if nothing fits. It takes no time.
+  [[nodiscard]] bool may_fit() const { return !bids_.empty(); }
+  [[nodiscard]] std::optional<EntryNumber> first_to_fit(const Stock& stock);
+  // Whether any of the places lies in the scope of an entry that fits.
+  [[nodiscard]] bool wants(const api::Places& places, const Layout& layout, const Stock& stock);
+
+ private:
+  using ScopeNumber = uint32_t;
+  struct Bid {
+    Rank rank = 0;
+    api::BuyerId buyer = 0;
+    ScopeNumber scope = 0;
+    auto operator<=>(const Bid&) const = default;
+  };
+  struct Scope {
+    std::vector<QueueNumber> queues;
+    std::optional<Bid> bid;
+  };
+  struct Queue {
+    api::Wanted wanted;
+    ScopeNumber scope = 0;
+    ListQueue waiting;
+  };
+
+  QueueNumber queue_for(const api::Wanted& wanted);
+  // Calls visit(number) for each known scope that has some of the places, until it returns true.
+  template <class Visit>
+  bool any_scope_of(const api::Places& places, const Layout& layout, Visit visit) const;
+  void set_bid(ScopeNumber scope, std::optional<Bid> bid);
+  void reset_bid(ScopeNumber scope) { set_bid(scope, Bid{.scope = scope}); }
+  // Makes the scope's bid exact. Returns its first entry that fits.
+  std::optional<EntryNumber> review(ScopeNumber scope, const Stock& stock);
+
+  Entries entries_;
+  ListPositions positions_;
+  Rank next_late_rank_ = kFirstLateRank;
+  StableVector<Queue> queues_;
+  StableVector<Scope> scopes_;
+  absl::flat_hash_map<uint64_t, QueueNumber> queues_by_key_;
+  absl::flat_hash_map<uint64_t, ScopeNumber> scopes_by_key_;
+  absl::btree_set<Bid> bids_;
+};
+
+}  // namespace tessera::inventory
