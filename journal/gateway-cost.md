@@ -152,4 +152,12 @@ Two versions were tried, on a machine at a load of 10 to 20, in single runs of 3
 **The price** is answers over HTTP/1.1, where the old rule kept them by letting everyone wait seconds. Of a core that mostly refuses, the kernel takes 54%, and `send` alone 31%, so no rule can keep both.
 
 **Over HTTP/1.1 the price buys too little.** [On an idle machine](time-after-the-two-rules.md), at 1.5 times the capacity, answers halved and purchases still waited 0.3 to 1.2 s. At twice, they waited 1.3 to 3.5 s.
-So once reading itself falls behind, refusing only loses sales. The next thing to try is to stop refusing lone calls then, as the old rule did, and still serve purchases first.
+
+It is a real trade-off, though, and the rule stays. A caller of HTTP/1.1 keeps the calls that have no connection in a queue of its own, which the gateway cannot see or sort. That queue grows by the rate offered less the rate at which calls end.
+Refusing ends about 50,000 calls a second, and serving all of them 32,000. So the old rule sold more, but its callers' queues reached their timeouts, purchases included: 32,000 to 68,000 calls timed out in two runs of three.
+A rule that stops refusing once it is behind could not start again either, since the hidden queue keeps it behind even at 1.1 times the capacity. In a profile at twice the capacity the kernel had 66% of the core, so leaner code of ours cannot end the choice.
+
+## Seats' labels
+
+Finding a seat by its labels took about ten dependent cache misses, and the way back five. Rows now share one copy of equal labels, and a hash table replaces a binary search.
+At 35,000 calls a second in batches, on a crowded machine, the index's share of the gateway's samples fell from 10.6 and 10.2% to 6.6 and 6.5%. Optimising the gateway's three modules at link time gained nothing that two runs could show, and was not kept.

@@ -48,25 +48,31 @@ class SeatIndex {
   [[nodiscard]] const Tier& tier_of(SeatNumber seat) const {
     return manifest_.tiers[tier_number_of(seat)];
   }
-  [[nodiscard]] uint16_t tier_number_of(SeatNumber seat) const { return row_of(seat).row->tier; }
+  [[nodiscard]] uint16_t tier_number_of(SeatNumber seat) const { return row_of(seat).tier; }
 
  private:
+  // A gateway has too many venues for its cache, so a lookup costs what it touches. Rows with the
+  // same label, or the same seats' labels, therefore point to one copy of those.
   struct RowStart {
     SeatNumber first;
-    const Section* section;
-    const Row* row;
+    uint16_t tier;
+    const std::string* section;
+    const std::string* label;
+    std::span<const std::string> seats;
   };
-  // The seats of all the rows with one name, as a part of `by_label_`.
+  // All the rows with one name. A place in `named_rows_` is free if `end` is 0.
   struct NamedRow {
     uint32_t hash;
+    uint32_t row;  // One of them.
+    // Their seats, as a part of `by_label_`.
     uint32_t begin;
     uint32_t end;
   };
-  // A gateway has too many venues for its cache, so a lookup costs what it touches.
-  static constexpr SeatNumber kSeatsPerSignpost = 16;
+  static constexpr SeatNumber kSeatsPerSignpost = 32;
 
-  [[nodiscard]] std::span<const SeatNumber> seats_in(std::string_view section,
-                                                     std::string_view row) const;
+  void list_rows();
+  void name_rows();
+  [[nodiscard]] const NamedRow* find_row(std::string_view section, std::string_view row) const;
   [[nodiscard]] const RowStart& row_of(SeatNumber seat) const;
 
   Manifest manifest_;
@@ -74,7 +80,7 @@ class SeatIndex {
   std::vector<RowStart> rows_;
   std::vector<uint32_t> signposts_;  // The row of every so many seats.
   std::vector<SeatNumber> by_label_;
-  std::vector<NamedRow> named_rows_;  // By hash.
+  std::vector<NamedRow> named_rows_;  // Each at the first free place from its hash on.
 };
 
 // From the answer to a ReadManifest. Throws std::runtime_error if that is not a manifest.

@@ -318,7 +318,7 @@ api::Archive read_archive(Fields& fields) {
 }
 
 Bytes read_payload(Fields& fields) {
-  std::string decoded;
+  thread_local std::string decoded;  // It stays in the cache. A body bounds its size.
   std::string_view payload = fields.text_or("payload", "");
   if (fields.has("payload_base64")) {
     if (fields.has("payload")) throw Error("give payload or payload_base64, not both");
