@@ -6,6 +6,7 @@ namespace tessera::sim {
 namespace {
 constexpr size_t kMostOpen = 200;
 constexpr size_t kWritesAudited = 60;
+constexpr Duration kDisclosureLimit = 40s;
 }  // namespace
 
 Audience::Audience(Cluster& cluster, const Shape& shape)
@@ -40,6 +41,8 @@ void Audience::put_one_to_sleep(Duration duration) {
 
 void Audience::create(api::EventId event) {
   shoppers_.try_emplace(event, shape_.hold_time);
+  if (shape_.lists && random_.chance(0.8))
+    openings_[event] = true_time(cluster_.now() + random_.between(0ms, 2500ms));
   make_call(event, creation(event));
 }
 
@@ -51,7 +54,8 @@ void Audience::create_and_archive(api::EventId date) {
 api::Command Audience::creation(api::EventId event) const {
   if (api::is_series(event))
     return api::CreateEvent{pack(api::series_manifest({.max_per_buyer = 12, .hold_ms = 700}))};
-  return decode<api::Command>(Tickets::creation(shape_.hold_time).command).value();
+  const UnixMs opens_at = openings_.contains(event) ? openings_.at(event) : 0;
+  return decode<api::Command>(Tickets::creation(shape_.hold_time, opens_at).command).value();
 }
 
 void Audience::set_buying(bool buying) {
@@ -89,6 +93,7 @@ api::HoldPackage Audience::draw_package(api::EventId series) {
 api::Command Audience::draw_command(api::EventId event) {
   if (shape_.cancels && random_.chance(0.004)) return api::CancelEvent{};
   if (api::is_series(event) && random_.chance(0.3)) return draw_package(event);
+  if (shape_.lists && random_.chance(0.6)) return list_shoppers_[event].next_command(random_);
   const api::SeatRuns seats{{static_cast<api::SeatNumber>(random_.below(200)), 2}};
   switch (random_.below(80)) {
     case 0:
@@ -155,6 +160,27 @@ void Audience::follow_with_change(const Attempt& answered) {
   }
 }
 
+void Audience::follow_list(const Attempt& answered) {
+  const api::EventId event = answered.operation->scope;
+  const api::Result result = decode<api::Result>(answered.result).value();
+  for (const api::Command& next : list_shoppers_[event].learn(result, random_)) {
+    if (buying_) call_later(random_.skewed(0ms, 300ms), event, next);
+  }
+  const auto* page = std::get_if<api::OfferPage>(&result);
+  if (page != nullptr && page->offers.size() == api::kMaxItemsPerPage)
+    make_call(event, api::ReadOffers{page->next});
+}
+
+void Audience::disclose_lists() {
+  for (const auto& [event, shoppers] : list_shoppers_) {
+    if (!shoppers.has_list()) continue;
+    make_call(event, api::ReadOffers{shoppers.cursor()});
+    cluster_.run_until("the offers' reading", kDisclosureLimit, [this] { return open_ == 0; });
+    make_call(event, api::ReadList{});
+    cluster_.run_until("the list's reading", kDisclosureLimit, [this] { return open_ == 0; });
+  }
+}
+
 void Audience::make_call(api::EventId event, const api::Command& command) {
   const size_t buyer = random_.below(buyers_.size());
   Operation operation = operation_on(event, command);
@@ -208,6 +234,7 @@ void Audience::ended(Attempt& attempt) {
       return;
     }
     shoppers_.at(event).learn(attempt);
+    if (shape_.lists) follow_list(attempt);
     if (shape_.changes_orders && buying_) follow_with_change(attempt);
     const bool exists =
         !api::is_date(event) || attempt.result != encode(api::Result{api::Status::kUnknownEvent});
@@ -229,6 +256,7 @@ void Audience::audit() {
     make_call(event, api::ReadSeatMap{});
     make_call(event, api::ReadManifest{});
     make_call(event, api::ReadChanges{});
+    if (shape_.lists) make_call(event, api::ExportList{});
     make_call(event, api::ExportOrders{.with_payloads = true});
   }
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "sim/cluster/caller.h"
+#include "sim/cluster/list_shoppers.h"
 
 namespace tessera::sim {
 
@@ -18,6 +19,7 @@ class Audience {
     bool adds_seats = true;          // A group refuses that until it has switched.
     bool changes_orders = false;
     bool cancels = false;
+    bool lists = false;  // Events get waiting lists, and their holds are frozen and thawed.
   };
 
   Audience(Cluster& cluster, const Shape& shape);
@@ -31,6 +33,8 @@ class Audience {
   void set_buying(bool buying);
   // Sends some earlier writes again, and reads all that each event has.
   void audit();
+  // Reads what the checker must know of each list. No other call may follow.
+  void disclose_lists();
 
   void restart_one();
   void put_one_to_sleep(Duration duration);
@@ -53,6 +57,7 @@ class Audience {
   api::EventId draw_of_series();
   // Takes an order that has been read through an exchange, or passes it on.
   void follow_with_change(const Attempt& answered);
+  void follow_list(const Attempt& answered);
   api::Command draw_command(api::EventId event);
   void make_call(api::EventId event, const api::Command& command);
   void call_later(Duration delay, api::EventId event, const api::Command& command);
@@ -67,6 +72,8 @@ class Audience {
   std::vector<Buyer> buyers_;  // The first has the operator's key.
   std::vector<api::EventId> events_;
   std::map<api::EventId, Tickets> shoppers_;
+  std::map<api::EventId, ListShoppers> list_shoppers_;
+  std::map<api::EventId, UnixMs> openings_;
   std::map<api::EventId, bool> to_archive_;  // With whether that has been asked for.
   History history_;
   std::map<std::pair<api::EventId, api::OrderId>, api::Places> to_exchange_;

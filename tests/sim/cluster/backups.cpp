@@ -97,6 +97,37 @@ bool answers_as_before(service::TicketService& service, const Attempt& attempt) 
   return sink.last.stamp == attempt.stamp && sink.last.result == attempt.result;
 }
 
+template <class T>
+std::optional<T> read_from(service::TicketService& service, api::EventId event,
+                           const api::Command& command) {
+  LastAnswer sink;
+  service.read({.from_operator = true, .scope = event, .command = encode(command)}, {}, sink);
+  const api::Result result = decode<api::Result>(sink.last.result).value();
+  return std::holds_alternative<T>(result) ? std::optional(std::get<T>(result)) : std::nullopt;
+}
+
+// Whether a waiting list still has the entry, the draw or the offers that the answer showed.
+bool list_is_as_shown(service::TicketService& service, const Attempt& attempt) {
+  const api::EventId event = attempt.operation->scope;
+  const api::Result shown = decode<api::Result>(attempt.result).value();
+  if (const auto* entry = std::get_if<api::ListEntry>(&shown))
+    return read_from<api::ListEntry>(service, event, api::ReadListEntry{entry->buyer}).has_value();
+  if (const auto* info = std::get_if<api::ListInfo>(&shown)) {
+    const auto now = read_from<api::ListInfo>(service, event, api::ReadList{});
+    return now && now->commitment == info->commitment && now->entries >= info->entries &&
+           now->offers >= info->offers && (!info->secret || now->secret == info->secret);
+  }
+  const auto* page = std::get_if<api::OfferPage>(&shown);
+  if (page == nullptr || page->offers.empty()) return true;
+  auto read = std::get<api::ReadOffers>(decode<api::Command>(attempt.operation->command).value());
+  read.limit = page->offers.size();
+  const auto now = read_from<api::OfferPage>(service, event, read);
+  const auto identity = [](const api::Offer& offer) {
+    return std::tuple(offer.hold_number, offer.hold, offer.buyer);
+  };
+  return now && std::ranges::equal(now->offers, page->offers, {}, identity, identity);
+}
+
 }  // namespace
 
 struct Backups::Backup {
@@ -187,13 +218,13 @@ void Backups::restore(const Backup& backup) const {
     require(homes.contains(event), "backup: event {} is missing", event);
   }
   for (const Attempt& attempt : audience_.history()) {
-    if (!attempt.answered() || !attempt.operation->writes() || attempt.ended >= backup.began)
-      continue;
+    if (!attempt.answered() || attempt.ended >= backup.began) continue;
     const api::EventId event = attempt.operation->scope;
     service::TicketService& home = services.at(homes.at(api::tenant_of(event)));
     if (audience_.archives(event) && home.custody().holdings().tenants.is_archived(event)) continue;
-    require(answers_as_before(home, attempt), "backup: event {} has lost its write at {}", event,
-            attempt.stamp.position >> 16);
+    require(list_is_as_shown(home, attempt), "backup: event {} has lost part of its list", event);
+    require(!attempt.operation->writes() || answers_as_before(home, attempt),
+            "backup: event {} has lost its write at {}", event, attempt.stamp.position >> 16);
   }
 }
 

@@ -57,7 +57,7 @@ size_t draw_groups(Random& random, Plot plot) {
 class Story {
  public:
   // Braces, so that the draws have an order.
-  Story(Random& random, int verbosity, Plot plot, uint8_t format)
+  Story(Random& random, int verbosity, Plot plot, uint8_t format, bool lists)
       : cluster_{random.next(),
                  verbosity,
                  draw_move_settings(random),
@@ -77,7 +77,8 @@ class Story {
                              .groups_in_old_file = old_groups_,
                              .adds_seats = format > 3,
                              .changes_orders = has_series(plot),
-                             .cancels = plot == Plot::kCancellations || plot == Plot::kFeed}),
+                             .cancels = plot == Plot::kCancellations || plot == Plot::kFeed,
+                             .lists = lists}),
         movers_{cluster_,
                 chief_,
                 draw_limits(random_),
@@ -425,11 +426,14 @@ class Story {
     if (random_.chance(0.2)) backups_.start();
     cluster_.run_until("the audit", kMovesSettleLimit,
                        [this] { return audience_.open() == 0 && !backups_.under_way(); });
+    audience_.disclose_lists();
     if (warehouse_) warehouse_->finish(audience_.events(), kMovesSettleLimit);
     cluster_.run_until("the catalogue's news", kMovesSettleLimit,
                        [this] { return catalogue_is_right(); });
     cluster_.run_until("the replicas' agreement", kMovesSettleLimit, [this] { return agree(); });
-    Tickets::verify(audience_.history(), cluster_.standstills(), cluster_.arrivals());
+    Tickets::verify(audience_.history(), {.standstills = cluster_.standstills(),
+                                          .arrivals = cluster_.arrivals(),
+                                          .older_format = plot_ == Plot::kUpgrade});
   }
 
   bool agree() {
@@ -463,16 +467,28 @@ class Story {
   std::set<GroupId> away_;  // Newcomers that cannot enlist yet.
 };
 
-}  // namespace
-
-Outcome run_move_seed(uint64_t seed, int verbosity, Plot plot, uint8_t from_format) {
+Outcome play_story(uint64_t seed, int verbosity, Plot plot, uint8_t older, bool lists) {
   Random random(seed);
-  const uint8_t older = older_format(seed, from_format);
   try {
-    return Story(random, verbosity, plot, plot == Plot::kUpgrade ? older : kLogFormat).play();
+    return Story(random, verbosity, plot, plot == Plot::kUpgrade ? older : kLogFormat, lists)
+        .play();
   } catch (const std::exception& error) {
     return {error.what()};
   }
+}
+
+}  // namespace
+
+Outcome run_move_seed(uint64_t seed, int verbosity, Plot plot, uint8_t from_format) {
+  return play_story(seed, verbosity, plot, older_format(seed, from_format), /*lists=*/false);
+}
+
+Outcome run_list_seed(uint64_t seed, int verbosity) {
+  constexpr std::array kPlots = {
+      Plot::kBustle, Plot::kUpgrade, Plot::kCancellations, Plot::kBustle, Plot::kClocks,
+      Plot::kBustle, Plot::kUpgrade, Plot::kCancellations, Plot::kBustle, Plot::kTour};
+  return play_story(seed, verbosity, kPlots.at(seed % kPlots.size()), kPreviousFormat,
+                    /*lists=*/true);
 }
 
 }  // namespace tessera::sim

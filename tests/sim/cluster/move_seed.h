@@ -28,5 +28,8 @@ enum class Plot : uint8_t {
 // Draws a cluster, a sale, moves, backups and faults from the seed, and checks all that happens.
 Outcome run_move_seed(uint64_t seed, int verbosity = 0, Plot plot = Plot::kBustle,
                       uint8_t from_format = 0);
+// The same, while events have waiting lists and their holds are frozen. The seed also chooses the
+// plot, among kBustle, kUpgrade, kCancellations, kClocks and kTour.
+Outcome run_list_seed(uint64_t seed, int verbosity = 0);
 
 }  // namespace tessera::sim

@@ -62,9 +62,10 @@ Operation Tickets::operation(const api::Command& command) {
           .needs_operator = api::is_operator_only(command)};
 }
 
-Operation Tickets::creation(Duration hold_time) {
+Operation Tickets::creation(Duration hold_time, UnixMs opens_at) {
   api::Manifest manifest = api::grid_manifest(kSections + 1, kRows, kSeatsPerRow, 30);
-  manifest.terms = {.max_per_buyer = 8, .hold_ms = static_cast<uint64_t>(hold_time / 1ms)};
+  manifest.terms = {
+      .max_per_buyer = 8, .hold_ms = static_cast<uint64_t>(hold_time / 1ms), .opens_at = opens_at};
   return operation(api::CreateEvent{api::pack(manifest)});
 }
 
@@ -142,10 +143,12 @@ std::vector<api::Standstill> Tickets::standstills() const {
   return found;
 }
 
-void Tickets::verify(const History& history) const { verify(history, standstills(), {}); }
+void Tickets::verify(const History& history) const {
+  const bool older_format = !entry_times_.empty() && entry_times_.begin()->second.format < 6;
+  verify(history, {.standstills = standstills(), .older_format = older_format});
+}
 
-void Tickets::verify(const History& history, std::vector<api::Standstill> standstills,
-                     std::vector<api::Arrival> arrivals) {
+void Tickets::verify(const History& history, check::Background background) {
   check::Spool spool;
   check::Recorder recorder(spool);
   for (const Attempt& attempt : history) {
@@ -157,8 +160,7 @@ void Tickets::verify(const History& history, std::vector<api::Standstill> stands
                      attempt.stamp, attempt.result});
   }
   recorder.flush();
-  const check::Verdict verdict =
-      check::check(spool, 1, {std::move(standstills), std::move(arrivals)});
+  const check::Verdict verdict = check::check(spool, 1, std::move(background));
   require(verdict.ok(), "model: {}", fmt::join(verdict.examples, "\n  "));
 }
 

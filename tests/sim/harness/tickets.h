@@ -26,7 +26,7 @@ class Tickets final : public Workload {
 
   // An operation on kEvent, without an ID or a payload.
   static Operation operation(const api::Command& command);
-  static Operation creation(Duration hold_time);
+  static Operation creation(Duration hold_time, UnixMs opens_at = 0);
 
   std::unique_ptr<StateMachine> open(std::shared_ptr<state::Backend> backend) override;
   [[nodiscard]] std::optional<Operation> opening() const override { return creation(hold_time_); }
@@ -35,8 +35,7 @@ class Tickets final : public Workload {
   void verify(const History& history) const override;
   api::Command next_command(Random& random);
   // The same as verify, for several groups.
-  static void verify(const History& history, std::vector<api::Standstill> standstills,
-                     std::vector<api::Arrival> arrivals);
+  static void verify(const History& history, check::Background background);
   // The gaps and the steps back in this group's log, by its times. For a shorter gap it goes by
   // the leader's flag, which the oracle checks.
   [[nodiscard]] std::vector<api::Standstill> standstills() const;

@@ -35,6 +35,7 @@ struct Options {
   bool spills = false;
   bool recordings = false;
   bool moves = false;
+  bool lists = false;
   bool losses = false;
   std::optional<size_t> replicas;
   bool recoveries = false;
@@ -81,6 +82,7 @@ void work(const Options& options, Totals& totals) {
     reached_marks().clear();
     const Outcome outcome =
         options.losses       ? run_loss_seed(seed, options.verbosity, options.replicas)
+        : options.lists      ? run_list_seed(seed, options.verbosity)
         : options.recoveries ? run_recovery_seed(seed, options.verbosity)
         : options.moves ? run_move_seed(seed, options.verbosity, options.plot, options.from_format)
                         : run_seed(seed, options.verbosity, hardship);
@@ -141,6 +143,7 @@ int main(int argc, char** argv) {
   app.add_flag("--clocks", options.clocks, "All clocks step, and whole groups are out for seconds");
   app.add_flag("--recoveries", options.recoveries, "Operators recover and move the group");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
+  app.add_flag("--lists", options.lists, "As --moves, with waiting lists and frozen holds");
   app.add_flag("--losses", options.losses, "Groups lose the ends of their logs, and settle");
   app.add_option("--replicas", options.replicas, "Every group has this many")
       ->check(CLI::IsMember({1, 3, 5}))

@@ -73,11 +73,6 @@ const bench::Results& Rig::finish() {
   await_ready(all);
   wait(200ms);
   results_ = std::exchange(load, nullptr)->finish();
-  if (numbers_leap) {
-    std::erase_if(results_.problems, [](const std::string& problem) {
-      return problem.starts_with("wrong_answer: ") || problem.ends_with("orders were read back");
-    });
-  }
   expect_checked(results_, setup.groups * setup.replicas);
   expect_limits_kept(results_);
   return results_;

@@ -78,8 +78,6 @@ class Rig : public testing::Test {
                                            .log_bytes = 16 * kMiB},
                               .power_cuts = true};
   LoadOptions traffic;
-  // A known issue: the load's model takes the leap of numbers after a loss for wrong answers.
-  bool numbers_leap = false;
   const Replicas all{0, 1, 2, 3, 4};
   ReplicaId a = 0, b = 1, c = 2, d = 3, e = 4;
   api::EventId event = 0;

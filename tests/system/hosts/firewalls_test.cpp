@@ -128,9 +128,6 @@ TEST_F(Firewalls, ACopyThatCannotHearTheGroupGetsNoVote) {
 TEST_F(Firewalls, RecoverBringsBackAGroupWhoseMarksAreAllLost) {
   start();
   buy_the_seats();
-  finish();  // This load is checked in full, and the next in all that its model can judge.
-  numbers_leap = true;
-  load = std::make_unique<faults::Load>(cluster->config(), cluster->keys(), traffic);
   without_a_majority([&] {
     power_cut(all);
     std::filesystem::remove_all(setup.folder / "marks");

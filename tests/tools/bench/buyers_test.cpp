@@ -17,8 +17,9 @@ constexpr Duration kGap = 100us;
 // Buyers in front of a box office that grants everything at once.
 class Sale {
  public:
-  explicit Sale(const std::vector<std::string>& overrides = {})
-      : workload(workload::chaos_workload(overrides)),
+  explicit Sale(const std::vector<std::string>& overrides = {},
+                decltype(&workload::chaos_workload) base = workload::chaos_workload)
+      : workload(base(overrides)),
         lineup(workload.inventory.all_events()),
         popularity_(workload),
         buyers_(workload, popularity_, lineup, ledger, workload::Random(1)) {
@@ -52,6 +53,33 @@ class Sale {
   Buyers buyers_;
   uint64_t arrivals_ = 0;
 };
+
+TEST(Buyers, FansJoinOnceWhileBotsJoinAgainAndMakeAllTheHolds) {
+  Sale sale({"waiting_list.opens_at_s=1", "mix.join=1", "users=5000", "traffic.bot_users=100",
+             "traffic.bot_share=0.3", "traffic.repeat_share=0"},
+            workload::demo_workload);
+  std::map<api::BuyerId, int> joins;
+  std::set<uint32_t> followed;
+  for (const Request& request : sale.run(kRequests)) {
+    if (request.op == Op::kJoin || request.op == Op::kJoinStanding) ++joins[request.subject];
+    if (request.op == Op::kReadOffers) followed.insert(request.slot);
+    ASSERT_TRUE(request.op > Op::kHoldStanding || request.subject <= 100);
+  }
+  EXPECT_EQ(joins.size(), 5000);
+  for (const auto& [buyer, count] : joins) ASSERT_EQ(count > 1, buyer <= 100) << buyer;
+  EXPECT_EQ(followed.size(), sale.lineup.size());
+}
+
+TEST(Buyers, NobodyPurchasesWhilePaymentsAreStopped) {
+  Sale sale({"payment_stop.at_s=5", "payment_stop.for_s=6", "traffic.repeat_share=0"},
+            workload::demo_workload);
+  std::map<int64_t, int> by_second;
+  Duration at{};
+  for (const Request& request : sale.run(kRequests))
+    by_second[(at += kGap) / 1s] += request.op == Op::kPurchase ? 1 : 0;
+  for (int64_t second = 6; second < 11; ++second) EXPECT_EQ(by_second[second], 0) << second;
+  EXPECT_GT(by_second[11], 2 * by_second[4]);
+}
 
 TEST(Buyers, FollowTheMixAndWhatComesAfterAHold) {
   Sale sale({"traffic.repeat_share=0", "after_hold.think_ms=[10, 20]"});

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "tessera/base/check.h"
 #include "tessera/tickets/api/addition.h"
@@ -18,6 +19,7 @@ class RandomSale : AnswerSink {
         corrects_(seed % 4 != 0),
         changes_(seed >= kFirstSeriesSeed),
         cancels_(seed >= kFirstCancellingSeed),
+        lists_(seed >= kFirstListSeed),
         is_series_(changes_ && seed % 3 != 0),
         first_serial_(restored ? uint64_t{1} << 40 : 1) {
     if (restored) history_.time = 1'900'000'000'000;
@@ -39,14 +41,28 @@ class RandomSale : AnswerSink {
       if (one_in(40)) restart();
       service_->begin_entry({++history_.index, history_.time, forward});
       const uint16_t requests = below(6);
-      for (uint16_t ordinal = 0; ordinal < requests; ++ordinal) submit(draw_call(), ordinal);
+      for (uint16_t ordinal = 0; ordinal < requests; ++ordinal) {
+        const Try call = draw_call();
+        if (lists_ && std::holds_alternative<api::Archive>(call.command)) {
+          disclose(call.event);
+          service_->begin_entry(++history_.index, history_.time);
+        }
+        submit(call, ordinal);
+      }
     }
+    for (const api::EventId event : std::set(with_lists_)) disclose(event);
     for (const auto& [event, orders] : orders_) export_and_archive(event);
     if (is_series_) export_and_archive(series());
     return std::move(history_);
   }
 
  private:
+  // The checker needs the secret and the offers' IDs.
+  void disclose(api::EventId event) {
+    for (const api::Command& read : {api::Command(api::ReadList{}), {api::ReadOffers{}}})
+      submit({.event = event, .command = read}, kAfterEntry);
+  }
+
   void export_and_archive(api::EventId event) {
     const auto send = [&](const api::Command& command) {
       service_->begin_entry(++history_.index, history_.time);
@@ -57,7 +73,7 @@ class RandomSale : AnswerSink {
       return page == nullptr ? 0 : page->seen;
     };
     const uint64_t seen = send(api::ExportOrders{.with_payloads = one_in(2)});
-    if (one_in(2)) send(draw_write(event));
+    if (one_in(2) && !lists_) send(draw_write(event));
     send(api::Archive{.force = true, .seen = seen, .discard_payloads = one_in(2)});
   }
 
@@ -298,7 +314,49 @@ class RandomSale : AnswerSink {
     return whole;
   }
 
+  api::Wanted draw_wanted() {
+    if (one_in(20)) return {draw_best(), draw_standing()};
+    if (one_in(4)) return {.standing = {draw_standing().pool, static_cast<uint16_t>(below(4))}};
+    return {one_in(2) ? draw_best() : api::Best{static_cast<uint16_t>(1 + below(3))}};
+  }
+
+  api::Command draw_list_write(api::EventId event) {
+    const api::BuyerId buyer = below(40);
+    const uint32_t kind = below(100);
+    if (kind < (with_lists_.contains(event) ? 5 : 30)) return api::SetList{maybe(below(6))};
+    if (kind < 75) return api::JoinList{buyer, draw_wanted()};
+    if (kind < 90) return api::LeaveList{buyer};
+    if (kind < 93) return api::FreezeHolds{};
+    return api::ThawHolds{};
+  }
+
+  api::Command draw_list_read(api::EventId event) {
+    const uint64_t cursor = one_in(5) ? below(60) : draw_from(cursors_[event]);
+    const std::array<api::Command, 7> reads = {api::ReadListEntry{below(41)},
+                                               api::ReadList{},
+                                               api::ReadOffers{cursor, below(9)},
+                                               api::ReadOffers{cursor},
+                                               api::ExportList{below(30), below(30)},
+                                               api::ReadFreeze{},
+                                               api::ReadSeat{below(70)}};
+    return reads.at(below(reads.size()));
+  }
+
+  void learn_lists(const Try& call) {
+    if (std::holds_alternative<api::ListInfo>(call.result)) with_lists_.insert(call.event);
+    const auto* page = std::get_if<api::OfferPage>(&call.result);
+    if (page == nullptr) return;
+    std::vector<uint64_t>& cursors = cursors_[call.event];
+    for (const api::Offer& offer : page->offers) {
+      if (!cursors.empty() && offer.hold_number <= cursors.back()) continue;
+      cursors.push_back(offer.hold_number);
+      holds_[call.event].push_back({offer.hold, offer.places});
+      holders_[offer.hold] = offer.buyer;
+    }
+  }
+
   api::Command draw_write(api::EventId event) {
+    if (lists_ && one_in(3)) return draw_list_write(event);
     const api::Held held = draw_from(holds_[event]);
     const api::Order order = draw_from(orders_[event]);
     const api::BuyerId buyer = below(20);
@@ -340,6 +398,7 @@ class RandomSale : AnswerSink {
   }
 
   api::Command draw_read(api::EventId event) {
+    if (lists_ && one_in(2)) return draw_list_read(event);
     // Mostly where its numbers have leapt to.
     const bool leapt = first_serial_ > 1 && counter_ % 5 != 0 && !orders_[event].empty();
     const uint64_t from = leapt ? orders_[event].front().id - 1 : 0;
@@ -424,6 +483,7 @@ class RandomSale : AnswerSink {
       learn_order(call.event, purchased->order, purchase->hold);
     }
     learn_changes(call);
+    learn_lists(call);
     history_.calls.push_back(std::move(call));
   }
 
@@ -434,6 +494,7 @@ class RandomSale : AnswerSink {
   bool corrects_;
   bool changes_;
   bool cancels_;
+  bool lists_;
   bool is_series_;
   std::vector<api::Section> venue_;  // That most dates share.
   uint64_t first_serial_;
@@ -444,6 +505,8 @@ class RandomSale : AnswerSink {
   uint64_t counter_ = 0;
   Answer answer_;
   std::map<api::HoldId, api::BuyerId> holders_;
+  std::set<api::EventId> with_lists_;
+  std::map<api::EventId, std::vector<uint64_t>> cursors_;  // Of the offers that it has seen.
   std::map<api::EventId, std::vector<api::Held>> holds_;
   std::map<api::EventId, std::vector<api::Order>> orders_;
 };

@@ -8,6 +8,8 @@ namespace tessera::check {
 constexpr uint64_t kFirstSeriesSeed = 100;
 // From this one on, events are cancelled too.
 constexpr uint64_t kFirstCancellingSeed = 200;
+// From this one on, events get waiting lists, and their holds are frozen.
+constexpr uint64_t kFirstListSeed = 300;
 
 // What the real service answers to random commands of every kind, valid or not, with retries.
 // With `restored`, its events have IDs as after a restore.

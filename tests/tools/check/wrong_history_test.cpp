@@ -399,10 +399,30 @@ TEST_F(WrongHistory, AFalseAlarmIsExpectedForAnOutageThatNoGroupLists) {
   EXPECT_FALSE(check().ok());
 }
 
-// A known issue. The benchmark does not learn that `recover --accept-loss` has made numbers leap.
-TEST_F(WrongHistory, AFalseAlarmIsExpectedForAnOrderNumberAfterALoss) {
-  expect_wrong(add(api::Purchase{kFirst}, api::Purchased{1, 200}),
-               api::Purchased{api::OrderId{1} << 40, 200});
+TEST(Leaps, OrdersLeapOnlyAfterALossAndOnlyByTheClock) {
+  History history{.time = 1'900'000'000'000};
+  history.add(api::CreateEvent{pack(api::grid_manifest(1, 1, 9))}, Status::kOk);
+  const auto buy = [&](api::SeatNumber seat, api::OrderId order) -> api::OrderId& {
+    const api::HoldId hold{seat + 1};
+    history.add(api::HoldSeats{1, {{seat, 1}}},
+                api::Held{hold, {{{seat, 1}}}, 5000, api::Terms().hold_ms});
+    Try& call = history.add(api::Purchase{hold}, api::Purchased{order, 5000});
+    return std::get<api::Purchased>(call.result).order;
+  };
+  buy(0, 1);
+  const api::OrderId leapt = (history.time + 5 - 1'577'836'800'000) * 4096 + 1;
+  buy(1, leapt);
+  history.add(api::ReadOrder{2}, Status::kUnknownOrder);
+  history.add(api::Refund{leapt}, api::Refunded{1, 5000});
+  history.add(api::Refund{1}, api::Refunded{1, 5000});
+  api::OrderId& last = buy(2, leapt + 1);
+  EXPECT_EQ(history.check().count(Flaw::kWrongAnswer), 1U);
+  history.background.loss_accepted = true;
+  EXPECT_EQ(examples_of(history.check()), "");
+  for (const api::OrderId wrong : {api::OrderId{3}, leapt, leapt + 2, leapt + 4'096'000}) {
+    last = wrong;
+    EXPECT_EQ(history.check().count(Flaw::kWrongAnswer), 1U) << wrong;
+  }
 }
 
 TEST_F(WrongHistory, ResultThatDoesNotDecode) {

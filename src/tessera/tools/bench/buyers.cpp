@@ -8,6 +8,11 @@ namespace {
 // Two candidates for each repeat, so that most repeats are of different requests.
 constexpr double kSamplesPerRepeat = 2;
 
+// In the order of workload::Mix.
+constexpr std::array kMixedOps = {Op::kHoldBest,         Op::kHoldSeats, Op::kHoldStanding,
+                                  Op::kReadAvailability, Op::kReadOrder, Op::kJoin,
+                                  Op::kReadEntry};
+
 workload::Weighted weighted(std::initializer_list<double> weights) {
   return workload::Weighted(std::span(weights));
 }
@@ -15,14 +20,15 @@ workload::Weighted weighted(std::initializer_list<double> weights) {
 }  // namespace
 
 Buyers::Buyers(const workload::Workload& workload, const workload::Popularity& popularity,
-               const Lineup& lineup, Ledger& ledger, workload::Random random)
+               const Lineup& lineup, Ledger& ledger, workload::Random random, Fans::Crowd crowd)
     : workload_(workload),
       popularity_(popularity),
       lineup_(lineup),
       ledger_(ledger),
       random_(random),
       mix_(weighted({workload.mix.hold_best, workload.mix.hold_seats, workload.mix.hold_standing,
-                     workload.mix.read_availability, workload.mix.read_order})),
+                     workload.mix.read_availability, workload.mix.read_order, workload.mix.join,
+                     workload.mix.read_entry})),
       after_hold_(weighted({workload.after_hold.purchase, workload.after_hold.release,
                             workload.after_hold.abandon})),
       section_(workload::zipf_shares(workload.inventory.sections, workload.traffic.section_zipf)),
@@ -31,9 +37,13 @@ Buyers::Buyers(const workload::Workload& workload, const workload::Popularity& p
       package_dates_(workload.tour ? workload.tour->package_dates
                                    : std::vector<workload::Pair>{{1, 1}}) {
   orders_.reserve(kMaxKnownOrders);
+  if (workload.waiting_list) fans_.emplace(workload, popularity, crowd);
 }
 
 Request Buyers::next(Duration at) {
+  if (fans_) {
+    if (const std::optional<Request> look = fans_->look_for_offers(lineup_, at)) return *look;
+  }
   if (random_.chance(workload_.traffic.repeat_share)) {
     if (const std::optional<Request> request = repeat(at)) return *request;
   }
@@ -87,7 +97,13 @@ Request Buyers::follow_up(const FollowUp& due) {
 
 Request Buyers::fresh(Duration at) {
   const workload::Traffic& traffic = workload_.traffic;
-  Request request{.slot = popularity_.draw(at, random_), .op = static_cast<Op>(mix_.draw(random_))};
+  Request request{.slot = popularity_.draw(at, random_), .op = kMixedOps[mix_.draw(random_)]};
+  if (fans_ && request.op != Op::kReadAvailability && request.op != Op::kReadOrder) {
+    fans_->cast(request, party_size_, random_);
+    request.event = lineup_[request.slot];
+    if (request.op == Op::kHoldSeats) choose_seats(request);
+    return request;
+  }
   request.event = lineup_[request.slot];
   if (request.op == Op::kReadOrder) choose_order(request);
   if (!request.writes()) return request;
@@ -161,6 +177,21 @@ void Buyers::answered(const Request& request, const api::Result& result, Duratio
     }
   } else if (const auto* refunded = std::get_if<api::Refunded>(&result)) {
     ledger_.add_sold(request.event, -int64_t{refunded->places});
+  } else if (const auto* page = std::get_if<api::OfferPage>(&result)) {
+    on_offers(request, *page, at);
+  }
+}
+
+void Buyers::on_offers(Request request, const api::OfferPage& page, Duration at) {
+  for (const api::Offer& offer : fans_.value().take_new(request.slot, page)) {
+    const uint32_t choice = after_hold_.draw(random_);
+    if (offer.state != api::EntryState::kOffered || choice == 2) continue;
+    request.places = count_of(offer.places);
+    if (choice == 1 && random_.chance(0.5)) {
+      think(request, Op::kLeave, offer.buyer, at);
+    } else {
+      think(request, choice == 0 ? Op::kPurchase : Op::kRelease, offer.hold.value, at);
+    }
   }
 }
 
@@ -197,8 +228,13 @@ bool Buyers::consider_change(Request bought, api::OrderId order, const workload:
 
 void Buyers::think(const Request& after, Op op, uint64_t subject, Duration at) {
   ledger_.open(after.event, after.slot);
-  follow_ups_.add({at + random_.within(workload_.after_hold.think), after.event, subject,
-                   after.second, after.slot, after.first_seat, after.places, after.date, op});
+  Duration due = at + random_.within(workload_.after_hold.think);
+  // The time without payments is lost to a buyer who means to pay.
+  if (const auto& stop = workload_.payment_stop;
+      stop && op == Op::kPurchase && due > stop->from && at < stop->until)
+    due += stop->until - std::max(at, stop->from);
+  follow_ups_.add({due, after.event, subject, after.second, after.slot, after.first_seat,
+                   after.places, after.date, op});
 }
 
 }  // namespace tessera::bench

@@ -4,6 +4,7 @@
 
 #include "tessera/tickets/api/result.h"
 #include "tessera/tools/bench/agenda.h"
+#include "tessera/tools/bench/fans.h"
 #include "tessera/tools/bench/ledger.h"
 #include "tessera/tools/workload/popularity.h"
 
@@ -15,7 +16,7 @@ class Buyers {
  public:
   // The references must outlive it. The lineup may change between calls.
   Buyers(const workload::Workload& workload, const workload::Popularity& popularity,
-         const Lineup& lineup, Ledger& ledger, workload::Random random);
+         const Lineup& lineup, Ledger& ledger, workload::Random random, Fans::Crowd crowd = {});
 
   Request next(Duration at);
   // Takes each request once it has its ID. Returns whether a later one may repeat that.
@@ -55,6 +56,7 @@ class Buyers {
   void choose_order(Request& request);
   void make_package(Request& request, const workload::Tour& tour);
   void on_held(Request request, const api::Held& held, Duration at);
+  void on_offers(Request request, const api::OfferPage& page, Duration at);
   // Returns whether the buyer will.
   bool consider_change(Request bought, api::OrderId order, const workload::Tour& tour, Duration at);
   void think(const Request& after, Op op, uint64_t subject, Duration at);
@@ -70,6 +72,7 @@ class Buyers {
   workload::WeightedValues party_size_;
   workload::WeightedValues payload_bytes_;
   workload::WeightedValues package_dates_;
+  std::optional<Fans> fans_;     // With waiting lists.
   Agenda<FollowUp> follow_ups_;  // Bounded by the rate times the time to think.
   std::deque<Earlier> earlier_;  // A sample of the writes that are young enough.
   std::vector<KnownOrder> orders_;

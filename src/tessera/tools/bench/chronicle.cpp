@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
-#include "tessera/compat/bench/unlisted_gaps.h"
 #include "tessera/host/net/poll.h"
 #include "tessera/tools/bench/replicas.h"
+#include "tessera/tools/bench/unlisted_gaps.h"
 
 namespace tessera::bench {
 
@@ -60,8 +60,16 @@ check::Background Chronicle::finish(std::span<const api::EventId> events) {
   for (const GroupId group : live_groups()) {
     if (!read(group, plan_.patience))
       throw std::runtime_error(fmt::format("group {} did not list its moves", group));
+    const client::Reply reply =
+        client_.value().call({.event = api::group_scope(group),
+                              .command = api::ReadGroup{.with_settlement = true},
+                              .timeout = plan_.patience});
+    // A group whose format has no settlements refuses the question.
+    if (const auto* info = reply.get<api::GroupInfo>())
+      found_.loss_accepted |= info->settlement.generation != Generation{};
   }
-  if (met_format_3_) add_unlisted_gaps(client_.value(), events, plan_.patience, found_.standstills);
+  if (met_format_3_ || found_.loss_accepted)
+    add_unlisted_gaps(client_.value(), events, plan_.patience, found_.standstills);
   std::ranges::stable_sort(found_.arrivals, {}, &api::Arrival::ended);
   return std::move(found_);
 }

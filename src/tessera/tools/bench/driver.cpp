@@ -113,7 +113,8 @@ class Driver::Loop {
         random_(plan.workload.seed, part.stream),
         arrivals_(plan.workload, plan.rate_per_s * sum_of(part.client_shares), fork_random()),
         recorder_(spool),
-        buyers_(plan.workload, popularity, lineup_, ledger_, fork_random()),
+        buyers_(plan.workload, popularity, lineup_, ledger_, fork_random(),
+                {part.stream, sum_of(part.client_shares)}),
         flights_(plan, part.client_shares, {buyers_, ledger_, tally_, recorder_}, fork_random()) {
     tally_.generators.push_back(
         {.host = host_name(), .share = plan.share.rank, .thread = part.thread});

@@ -102,6 +102,27 @@ void write(Form& form, const api::ReadOrder& read, const api::SeatIndex& /*venue
   form.path = fmt::format("/orders/ord_{}", read.order);
 }
 
+void write(Form& form, const api::JoinList& join, const api::SeatIndex& venue) {
+  if (join.wanted.standing.count > 0) {
+    write(form, api::HoldStanding{join.buyer, join.wanted.standing}, venue);
+  } else {
+    write(form, api::HoldBest{join.buyer, join.wanted.best.count}, venue);
+  }
+  form.path = "/waiting-list";
+}
+
+void write(Form& form, const api::LeaveList& leave, const api::SeatIndex& /*venue*/) {
+  form.path = fmt::format("/waiting-list/{}/leave", leave.buyer);
+}
+
+void write(Form& form, const api::ReadListEntry& read, const api::SeatIndex& /*venue*/) {
+  form.path = fmt::format("/waiting-list/{}", read.buyer);
+}
+
+void write(Form& form, const api::ReadOffers& read, const api::SeatIndex& /*venue*/) {
+  form.path = fmt::format("/offers?after={}&limit={}", read.after, read.limit);
+}
+
 void write(Form& /*form*/, const api::ReadAvailability& /*read*/, const api::SeatIndex& /*venue*/) {
 }
 
@@ -125,6 +146,10 @@ T number(const Object& in, std::string_view name) {
 
 uint64_t decimal(const Object& in, std::string_view name) {
   return json::parse_decimal(text(in, name), name);
+}
+
+UnixMs time_in(const Object& in, std::string_view name) {
+  return in.contains(name) ? json::parse_time(text(in, name), name) : 0;
 }
 
 api::OrderId order_in(const Object& in, std::string_view name = "order") {
@@ -157,13 +182,16 @@ std::vector<api::Counts> counts_in(const Value& list, const std::vector<Named>& 
   return all;
 }
 
+// Without the opening, which a run with waiting lists chooses as it starts.
 api::Terms terms_in(const Object& in) {
-  const auto time = [&](std::string_view name) {
-    return in.contains(name) ? json::parse_time(text(in, name), name) : 0;
-  };
   return {number<uint32_t>(in, "max_per_buyer"), number(in, "hold_ms"),
-          in.contains("max_hold_ms") ? number(in, "max_hold_ms") : 0, time("opens_at"),
-          time("closes_at")};
+          in.contains("max_hold_ms") ? number(in, "max_hold_ms") : 0, 0, time_in(in, "closes_at")};
+}
+
+api::EntryState state_in(const Object& in) {
+  constexpr std::array kStates{"waiting",   "offered", "expired",   "released",
+                               "purchased", "left",    "over_limit"};
+  return api::EntryState(std::ranges::find(kStates, text(in, "state")) - kStates.begin());
 }
 
 // Checks the fields that every error has, but for its words, which may change.
@@ -183,11 +211,11 @@ api::Status refusal_in(const Object& in, unsigned http_status, bool first_try) {
     if (api::name_of(static_cast<api::Status>(i)) == text(in, "code")) status = api::Status(i);
   }
   const auto among = [&](auto... some) { return ((status == some) || ...); };
-  const unsigned expected = among(kInvalid, kUnknownSeat)                                ? 400
-                            : among(kUnknownEvent, kUnknownHold, kUnknownOrder)          ? 404
-                            : among(kExpired, kReleased, kOrderRefunded, kEventArchived) ? 410
-                            : among(kIdReused)                                           ? 422
-                                                                                         : 409;
+  const unsigned expected = among(kInvalid, kUnknownSeat)                                   ? 400
+                            : among(kUnknownEvent, kUnknownHold, kUnknownOrder, kNotJoined) ? 404
+                            : among(kExpired, kReleased, kOrderRefunded, kEventArchived)    ? 410
+                            : among(kIdReused)                                              ? 422
+                                                                                            : 409;
   require(status != kOk, "its code is unknown");
   require(http_status == expected, "its status is wrong");
   // An altered repeat can overtake a first try.
@@ -243,14 +271,18 @@ class AnswerReader::Reading {
     const api::Status status = refusal_in(in_, http_status, first_try);
     if (in_.contains("part")) return api::PartRefused{event_in(in_, "part"), status};
     if (status == api::Status::kConflict) return api::Conflict{places_in(in_).seats};
+    if (status == api::Status::kSoldOut && in_.contains("may_return"))
+      return api::SoldOut{number<uint32_t>(in_, "may_return")};
     if (status == api::Status::kOrderRefunded) return api::OrderRefunded{order_id()};
     return status;
   }
 
-  // Only a hold and a purchase create something.
+  // Only a hold, a join and a purchase create something.
   api::Result success(unsigned http_status) {
+    if (in_.contains("wanted") && http_status <= 201) return entry();
     if (http_status == 201) return in_.contains("hold") ? api::Result(held()) : purchased();
     require(http_status == 200 && !in_.contains("hold"), "its status is wrong");
+    if (in_.contains("offers")) return offers();
     if (in_.contains("sale")) return availability();
     if (in_.contains("order")) return order();
     if (in_.contains("amount")) return refunded_in(in_);
@@ -299,6 +331,52 @@ class AnswerReader::Reading {
             time_of("expires_at", reader_.expiry_) - stamp_.time,
             0,
             parts()};
+  }
+
+  [[nodiscard]] api::Wanted wanted_in(const Object& in) const {
+    api::Wanted wanted;
+    if (const Value* item = in.at("wanted").as_object().if_contains("best")) {
+      const Object& best = item->as_object();
+      require(!best.contains("section") && !best.contains("tier"), "its wish is wrong");
+      wanted.best.count = number<uint16_t>(best, "count");
+      wanted.best.allow_split = best.contains("allow_split") && best.at("allow_split").as_bool();
+    }
+    if (const Value* item = in.at("wanted").as_object().if_contains("standing")) {
+      const Object& standing = item->as_object();
+      wanted.standing = {venue_.find_pool(text(standing, "pool")).value(),
+                         number<uint16_t>(standing, "count")};
+    }
+    return wanted;
+  }
+
+  // Of an entry or an offer. It has only the ID unless that is live.
+  [[nodiscard]] api::HoldInfo hold_in(const Object& in) const {
+    const api::HoldId hold = json::parse_hold(text(in, "hold"));
+    if (!in.contains("total")) return {hold};
+    return {hold, decimal(in, "buyer"), places_in(in), number(in, "total"),
+            time_in(in, "expires_at")};
+  }
+
+  [[nodiscard]] api::ListEntry entry() const {
+    return {decimal(in_, "buyer"),
+            wanted_in(in_),
+            state_in(in_),
+            in_.at("in_draw").as_bool(),
+            in_.contains("place_in_line") ? number<uint32_t>(in_, "place_in_line") : 0,
+            in_.contains("hold") ? std::optional(hold_in(in_)) : std::nullopt,
+            order_in(in_)};
+  }
+
+  [[nodiscard]] api::OfferPage offers() const {
+    api::OfferPage page{.next = decimal(in_, "next")};
+    for (const Value& item : in_.at("offers").as_array()) {
+      const Object& offer = item.as_object();
+      const api::HoldInfo hold = hold_in(offer);
+      page.offers.push_back({decimal(offer, "cursor"), hold.hold, decimal(offer, "buyer"),
+                             wanted_in(offer), offer.at("in_draw").as_bool(), state_in(offer),
+                             hold.places, hold.total, hold.deadline});
+    }
+    return page;
   }
 
   [[nodiscard]] std::vector<api::Part> parts() const {

@@ -5,6 +5,7 @@
 #include "tessera/host/config/settings.h"
 #include "tessera/tools/bench/counting.h"
 #include "tessera/tools/bench/moves.h"
+#include "tessera/tools/bench/report_lists.h"
 
 namespace tessera::bench {
 namespace {
@@ -312,6 +313,7 @@ json::object make_report(const Plan& plan, const Results& results) {
       groups_of(results.tally, std::max(plan.cluster.groups.size(), results.tally.groups.size()),
                 plan.workload.duration);
   add_moves(report, plan, results);
+  add_lists(report, plan, results);
   return report;
 }
 

@@ -5,6 +5,7 @@
 
 #include "tessera/tools/bench/moves.h"
 #include "tessera/tools/bench/report.h"
+#include "tessera/tools/bench/report_lists.h"
 
 namespace tessera::bench {
 namespace {
@@ -209,6 +210,12 @@ std::string summary_of(const json::object& object) {
   }
   line("outcomes", outcomes_line(report));
   line("sales", sales_line(report));
+  if (const json::value* list = object.if_contains("waiting_list")) {
+    line("list", list_line(*list));
+    line("bots", bots_line(*list));
+  }
+  if (const json::value* stop = object.if_contains("payment_stop"))
+    line("payments", payments_line(*stop));
   line("leaders", fmt::format("{:.1f}% of replies, {:.1f}% of repairs, {:.1f}% of bytes sent",
                               100 * at("/leader_share/replies"), 100 * at("/leader_share/repairs"),
                               100 * at("/leader_share/bytes_sent")));

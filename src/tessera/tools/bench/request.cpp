@@ -39,6 +39,16 @@ api::Command Request::command() const {
           order, {{{first_seat, places}}}, api::HoldId{second}, api::date_id(event, date)};
     case Op::kTransfer:
       return api::ChangeOrder{.order = order, .pass = {{{first_seat, 1}}}, .to = second};
+    case Op::kJoin:
+      return api::JoinList{subject, {.best = {places}}};
+    case Op::kJoinStanding:
+      return api::JoinList{subject, {.standing = {.count = places}}};
+    case Op::kLeave:
+      return api::LeaveList{subject};
+    case Op::kReadEntry:
+      return api::ReadListEntry{subject};
+    case Op::kReadOffers:
+      return api::ReadOffers{subject};
     case Op::kRefund:
       break;
   }

@@ -5,7 +5,6 @@
 namespace tessera::bench {
 
 enum class Op : uint8_t {
-  // In the order of workload::Mix.
   kHoldBest,
   kHoldSeats,
   kHoldStanding,
@@ -21,6 +20,12 @@ enum class Op : uint8_t {
   kHoldForExchange,
   kExchange,
   kTransfer,
+  // A waiting list's.
+  kJoin,
+  kJoinStanding,
+  kLeave,
+  kReadEntry,
+  kReadOffers,
 };
 
 // The event in each slot of workload::Popularity.
@@ -29,7 +34,7 @@ using Lineup = std::vector<api::EventId>;
 // All that it takes to send a request again.
 struct Request {
   api::EventId event = 0;
-  uint64_t subject = 0;  // A buyer, a hold or an order, as `op` needs.
+  uint64_t subject = 0;  // A buyer, a hold, an order or a cursor, as `op` needs.
   uint64_t second = 0;   // Another of those. A purchase has its buyer here, if it may be changed.
   uint64_t payload_seed = 0;
   RequestId id;  // Zero until a client has assigned one.
@@ -43,8 +48,12 @@ struct Request {
   api::DateNumber date = 0;  // An exchange's other one, or a package's first.
   uint16_t dates = 0;        // How many a package has.
 
-  [[nodiscard]] bool writes() const { return op != Op::kReadAvailability && op != Op::kReadOrder; }
-  [[nodiscard]] bool keeps_payload() const { return op == Op::kPurchase || op >= Op::kExchange; }
+  [[nodiscard]] bool writes() const {
+    return op != Op::kReadAvailability && op != Op::kReadOrder && op < Op::kReadEntry;
+  }
+  [[nodiscard]] bool keeps_payload() const {
+    return op == Op::kPurchase || op == Op::kExchange || op == Op::kTransfer;
+  }
   [[nodiscard]] bool has_id() const { return id != RequestId{}; }
   [[nodiscard]] api::Command command() const;
 };

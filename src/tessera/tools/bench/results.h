@@ -11,6 +11,7 @@ namespace tessera::bench {
 struct Results {
   UnixMs started_at = 0;
   Instant start;
+  Duration opening{};  // Of a sale with waiting lists, from the start.
   uint64_t datagram_bytes = 0;
   Tally tally;
   check::Verdict verdict;

@@ -123,10 +123,19 @@ class Share {
         throw std::runtime_error("the start time passed before every share was ready");
       }
     }
+    if (const auto& list = plan_.workload.waiting_list; list && first()) {
+      const auto left = 1ms * static_cast<int64_t>(steward_.opens_at() - net::wall_clock());
+      delay = std::max(delay, left - list->opens_at);
+      results_.opening = left - delay;
+    }
     results_.started_at = net::wall_clock() + delay / 1ms;
     const int64_t start_us = broadcast(exchange_, (net::now() + delay).time_since_epoch().count());
     results_.start = start_ = Instant(Duration(start_us)) - to_first_clock;
     for (Driver& driver : drivers_) driver.start(start_);
+    if (const auto& stop = plan_.workload.payment_stop; stop && stop->freezes && first()) {
+      for (const api::EventId event : lineup_)
+        steward_.freeze(event, start_ + stop->from, start_ + stop->until);
+    }
     if (plan_.on_start) plan_.on_start(start_);
   }
 
@@ -224,6 +233,8 @@ class Share {
   void judge() {
     check::Background background;
     if (first()) note_failure([&] { background = chronicle_->finish(lineup_); });
+    background.older_format = book_.oldest_format() < 6;
+    background.last_bot = plan_.workload.traffic.bot_users;
     results_.moves = background.arrivals;
     add_adoptions(background.arrivals);
     background = broadcast(exchange_, background);

@@ -11,6 +11,9 @@ namespace tessera::bench {
 namespace {
 
 constexpr Duration kRetryPause = 50ms;
+// From the events' manifest to the start of the load. If that takes longer, they open earlier in
+// it.
+constexpr Duration kTimeToPrepare = 2s;
 constexpr size_t kOrderBytesBesidePayload = 64;
 
 // The catalogue has a history that this run did not see. A retried archive cannot be settled, and
@@ -24,7 +27,11 @@ bool belongs_in_record(api::EventId event, const api::Command& command) {
 
 Steward::Steward(const Plan& plan, check::Spool& spool)
     : plan_(plan), recorder_(spool), client_(plan.client_options(KeyKind::kOperator)) {
-  const api::Manifest manifest = manifest_of(plan.workload.inventory);
+  api::Manifest manifest = manifest_of(plan.workload.inventory);
+  if (const auto& list = plan.workload.waiting_list) {
+    manifest.terms.opens_at = opens_at_ =
+        plan.start_at.value_or(net::wall_clock() + kTimeToPrepare / 1ms) + list->opens_at / 1ms;
+  }
   manifest_checksum_ = api::manifest_checksum(manifest);
   manifest_digest_ = api::manifest_digest(manifest);
   packed_manifest_ = api::pack(manifest);
@@ -66,13 +73,18 @@ api::EventId Steward::create_series(std::string name, uint32_t max_per_buyer) {
 
 void Steward::reserve(api::ReserveEvent command, Bytes packed_manifest,
                       std::function<void(api::EventId)> done) {
-  ready_.push_back(
-      {api::kCatalogue, std::move(command),
-       [this, create = api::CreateEvent{std::move(packed_manifest)},
-        done = std::move(done)](const api::Result& reserved) {
-         const api::EventId event = std::get<api::EventEntry>(reserved).event;
-         ready_.push_back({event, create, [event, done](const api::Result&) { done(event); }});
-       }});
+  ready_.push_back({api::kCatalogue, std::move(command),
+                    [this, create = api::CreateEvent{std::move(packed_manifest)},
+                     done = std::move(done)](const api::Result& reserved) {
+                      const api::EventId event = std::get<api::EventEntry>(reserved).event;
+                      ready_.push_back({event, create, [this, event, done](const api::Result&) {
+                                          const auto& list = plan_.workload.waiting_list;
+                                          if (!list) return done(event);
+                                          ready_.push_back(
+                                              {event, api::SetList{list->max_offers},
+                                               [event, done](const api::Result&) { done(event); }});
+                                        }});
+                    }});
 }
 
 void Steward::read_back(api::EventId event, bool then_archive) {
@@ -87,8 +99,28 @@ void Steward::read_page(api::EventId event, api::OrderId after, bool then_archiv
                         read_page(event, page.back().id, then_archive);
                       } else if (then_archive) {
                         archive(event);
+                      } else if (plan_.workload.waiting_list) {
+                        read_offers(event, 0);
                       }
                     }});
+}
+
+// It comes last, since the list goes on making offers, and the model needs the ID of each that any
+// answer shows.
+void Steward::read_offers(api::EventId event, uint64_t after) {
+  ready_.push_back({event, api::ReadOffers{after}, [this, event](const api::Result& result) {
+                      const auto& page = std::get<api::OfferPage>(result);
+                      if (page.offers.size() == api::kMaxItemsPerPage)
+                        return read_offers(event, page.next);
+                      ready_.push_back({event, api::ReadList{}, [](const api::Result&) {}});
+                    }});
+}
+
+void Steward::freeze(api::EventId event, Instant from, Instant until) {
+  const Step thaw{event, api::ThawHolds{}, [](const api::Result&) {}};
+  planned_.emplace(from, Step{event, api::FreezeHolds{}, [this, until, thaw](const api::Result&) {
+                                planned_.emplace(until, thaw);
+                              }});
 }
 
 void Steward::archive(api::EventId event) {
@@ -152,14 +184,18 @@ void Steward::turn(Instant until) {
     retry_at_ = kNever;
     for (Step& step : std::exchange(to_retry_, {})) send(std::move(step));
   }
+  while (!planned_.empty() && planned_.begin()->first <= net::now())
+    ready_.push_back(std::move(planned_.extract(planned_.begin()).mapped()));
   const auto can_send = [&] {
     return !ready_.empty() && client_.open_calls() + to_retry_.size() < kMaxOpenCalls;
   };
   for (; can_send(); ready_.pop_front()) send(std::move(ready_.front()));
-  const Instant next = std::min(client_.poll(), until);
+  Instant next = std::min(client_.poll(), until);
+  if (!planned_.empty()) next = std::min(next, planned_.begin()->first);
   if (!failure_.empty()) throw std::runtime_error(std::exchange(failure_, {}));
   // An idle client still has its own timers, which finish() must not wait for.
-  const bool waits = until != kNever || client_.open_calls() > 0 || !to_retry_.empty();
+  const bool waits =
+      until != kNever || client_.open_calls() > 0 || !to_retry_.empty() || !planned_.empty();
   if (waits && !can_send() && std::min(next, retry_at_) != kNever) {
     net::wait_readable(client_.fd(), std::min(next, retry_at_));
   }
@@ -172,7 +208,8 @@ void Steward::run_until(Instant until) {
 }
 
 void Steward::finish() {
-  while (!ready_.empty() || !to_retry_.empty() || client_.open_calls() > 0) turn(kNever);
+  while (!ready_.empty() || !planned_.empty() || !to_retry_.empty() || client_.open_calls() > 0)
+    turn(kNever);
   recorder_.flush();
 }
 

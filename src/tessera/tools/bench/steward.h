@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "tessera/host/client/embedded_client.h"
 #include "tessera/tools/bench/plan.h"
@@ -20,14 +21,19 @@ class Steward {
               std::function<void(api::EventId)> done);
   // Blocks until it exists. The events that follow are its dates.
   api::EventId create_series(std::string name, uint32_t max_per_buyer);
-  // Puts all the event's orders, with their payloads, in the record.
+  // Puts all the event's orders, with their payloads, in the record, and what its list discloses.
   void read_back(api::EventId event, bool then_archive);
+  // The thaw waits for the freeze's answer.
+  void freeze(api::EventId event, Instant from, Instant until);
 
   void run_until(Instant until);
   // Runs until no work is left, and flushes the record.
   void finish();
 
   [[nodiscard]] size_t datagram_bytes() const;
+
+  // With waiting lists, when the events that it creates open.
+  [[nodiscard]] UnixMs opens_at() const { return opens_at_; }
 
   // Other groups' events whose creation the heir answered.
   [[nodiscard]] std::span<const api::EventId> answered_by_heir() const { return answered_by_heir_; }
@@ -48,12 +54,14 @@ class Steward {
   void reserve(api::ReserveEvent command, Bytes packed_manifest,
                std::function<void(api::EventId)> done);
   void read_page(api::EventId event, api::OrderId after, bool then_archive);
+  void read_offers(api::EventId event, uint64_t after);
   void archive(api::EventId event);
   void send(Step step);
   void on_reply(Step step, Instant sent, const client::Reply& reply);
   void turn(Instant until);
 
   const Plan& plan_;
+  UnixMs opens_at_ = 0;
   Checksum manifest_checksum_;
   Digest manifest_digest_;
   Bytes packed_manifest_;
@@ -61,6 +69,7 @@ class Steward {
   api::EventId series_ = 0;
   check::Recorder recorder_;
   std::deque<Step> ready_;  // At most one step for each event.
+  std::multimap<Instant, Step> planned_;
   std::vector<Step> to_retry_;
   Instant retry_at_ = kNever;
   std::vector<api::EventId> answered_by_heir_;

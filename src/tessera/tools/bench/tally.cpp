@@ -25,14 +25,16 @@ Outcome outcome_of(const Request& request, const api::Result& result) {
       Outcome::kHeld,        Outcome::kHeld,        Outcome::kHeld,     Outcome::kAvailabilityRead,
       Outcome::kOrderRead,   Outcome::kPurchased,   Outcome::kReleased, Outcome::kRefunded,
       Outcome::kPackageHeld, Outcome::kPackageHeld, Outcome::kHeld,     Outcome::kExchanged,
-      Outcome::kTransferred};
+      Outcome::kTransferred, Outcome::kJoined,      Outcome::kJoined,   Outcome::kLeft,
+      Outcome::kEntryRead,   Outcome::kOffersRead};
   return kByOp[static_cast<size_t>(request.op)];
 }
 
 std::string_view name_of(Outcome outcome) {
   constexpr std::array<std::string_view, static_cast<size_t>(Outcome::kRefused)> kNames = {
-      "held",     "purchased",         "hold_released", "package_held", "exchanged", "transferred",
-      "refunded", "availability_read", "order_read",    "repeated",     "shed",      "unanswered"};
+      "held",        "purchased", "hold_released", "package_held",      "exchanged",  "transferred",
+      "joined",      "left",      "refunded",      "availability_read", "order_read", "entry_read",
+      "offers_read", "repeated",  "shed",          "unanswered"};
   const auto number = static_cast<size_t>(outcome);
   if (number < kNames.size()) return kNames[number];
   return api::name_of(static_cast<api::Status>(number - kNames.size()));
@@ -70,12 +72,13 @@ void Generator::count(Duration intended, Duration late) {
   most_us = std::max<uint64_t>(most_us, late.count());
 }
 
-Duration GroupTally::longest_silence() const {
+Duration GroupTally::longest_silence(Duration from, Duration until) const {
   Duration longest{};
   Duration current{};
   for (size_t ms = 0; ms < waiting.words.size() * 64; ++ms) {
     current = waiting.at(ms) && !answering.at(ms) ? current + 1ms : 0ms;
-    longest = std::max(longest, current);
+    const Duration end = 1ms * static_cast<int64_t>(ms + 1);
+    if (end >= from && end - current <= until) longest = std::max(longest, current);
   }
   return longest;
 }

@@ -19,9 +19,13 @@ enum class Outcome : uint8_t {
   kPackageHeld,
   kExchanged,
   kTransferred,
+  kJoined,  // Also for a buyer who was waiting already.
+  kLeft,
   kRefunded,
   kAvailabilityRead,
   kOrderRead,
+  kEntryRead,
+  kOffersRead,
   kRepeated,  // A repeat that got the original result, whatever that was.
   kShed,
   kUnanswered,
@@ -53,7 +57,9 @@ struct GroupTally {
   Marks waiting;
   Marks answering;
 
-  [[nodiscard]] Duration longest_silence() const;
+  // Of those that reach in between these times.
+  [[nodiscard]] Duration longest_silence(Duration from = {},
+                                         Duration until = Duration::max()) const;
 };
 
 // A thread that makes load.

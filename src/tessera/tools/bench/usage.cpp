@@ -11,6 +11,7 @@ void UsageBook::set_baseline(admin::Target target, const admin::Status& status) 
   replica.processes[status.run] = {status.host, status.host};
   replica.lives[{status.run, status.incarnation}] = {status.report.counters,
                                                      status.report.counters};
+  oldest_format_ = std::min(oldest_format_.value_or(UINT8_MAX), status.report.format);
   replica.term = {status.report.term, status.report.term};
 }
 
@@ -34,6 +35,11 @@ void UsageBook::add(admin::Target target, const admin::Status& status) {
 void UsageBook::close() {
   const std::lock_guard lock(mutex_);
   closed_ = true;
+}
+
+uint8_t UsageBook::oldest_format() const {
+  const std::lock_guard lock(mutex_);
+  return oldest_format_.value_or(kOldestFormat);
 }
 
 std::vector<ReplicaUsage> UsageBook::usage() const {

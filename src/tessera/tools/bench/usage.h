@@ -37,6 +37,9 @@ class UsageBook {
   // For every replica that has given a sample, in order.
   [[nodiscard]] std::vector<ReplicaUsage> usage() const;
 
+  // The lowest in any baseline, or kOldestFormat if there was none.
+  [[nodiscard]] uint8_t oldest_format() const;
+
   // By group and term. A term that ended between two samples is missing.
   [[nodiscard]] std::vector<Election> elections() const;
 
@@ -55,6 +58,7 @@ class UsageBook {
   mutable std::mutex mutex_;
   std::map<admin::Target, Replica> replicas_;
   std::map<std::pair<GroupId, Term>, Election> elections_;
+  std::optional<uint8_t> oldest_format_;
   bool closed_ = false;
 };
 

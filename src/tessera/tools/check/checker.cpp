@@ -63,7 +63,7 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Background bac
     MarkWriter writer(marks);
     Verdict verdict;  // Local, so that threads don't count in one cache line.
     while (const auto event = events.next()) {
-      check_event(*event, spool, exchange, standstills, arrivals, writer, verdict);
+      check_event(*event, spool, exchange, background, writer, verdict);
     }
     writer.flush();
     findings[thread].verdict = verdict;

@@ -6,19 +6,12 @@
 //   Verdict verdict = check(spool, exchange);
 #pragma once
 
-#include "tessera/tickets/api/placement.h"
+#include "tessera/tools/check/background.h"
 #include "tessera/tools/check/exchange.h"
 #include "tessera/tools/check/record.h"
-#include "tessera/tools/check/standstills.h"
 #include "tessera/tools/check/verdict.h"
 
 namespace tessera::check {
-
-// What has happened to a record's events, beside their answers. Each list may be in any order.
-struct Background {
-  std::vector<api::Standstill> standstills;  // Holds age at all other times.
-  std::vector<api::Arrival> arrivals;
-};
 
 // Checks the records of all the exchange's processes, and empties the spool. Every process calls
 // it and gets the same verdict. With 0 `threads` it uses one for each core.

@@ -60,12 +60,14 @@ std::vector<api::Standstill> Itinerary::standstills_between(Stamp last, Stamp ne
     }
     after = end;
   }
-  for (const api::Standstill& gap : unplaced(standstills_, event_)) {
-    if (last.time < gap.to.time && gap.to.time <= next.time) found.push_back(gap);
-  }
   std::ranges::sort(found, {}, [](const api::Standstill& one) {
     return std::pair(one.to.position, one.to.time);
   });
+  for (const api::Standstill& gap : unplaced(standstills_, event_)) {
+    const auto is_later = [&](const api::Standstill& one) { return one.from.time >= gap.to.time; };
+    if (last.time < gap.to.time && gap.to.time <= next.time)
+      found.insert(std::ranges::find_if(found, is_later), gap);
+  }
   return found;
 }
 

@@ -7,12 +7,27 @@ namespace tessera::check {
 
 using api::Status;
 
+namespace {
+
+bool needs_format_6(const api::Command& command) {
+  return std::visit(
+      []<class T>(const T&) {
+        return api::ListCommand<T> ||
+               api::OneOf<T, api::FreezeHolds, api::ThawHolds, api::ReadFreeze, api::ReadSeat>;
+      },
+      command);
+}
+
+}  // namespace
+
 api::Result Model::apply(const Recorded& call) {
   const api::EventId event = call.event;
   if (archived_.contains(event) || archived_.contains(api::tenant_of(event)))
     return Status::kEventArchived;
   const std::optional<api::Command> command = decode<api::Command>(call.command);
   if (!command || call.write == (kind_of(*command) == RequestKind::kRead)) return Status::kInvalid;
+  if (may_be_in_older_format() && needs_format_6(*command) && call.got(Status::kInvalid))
+    return Status::kInvalid;
   if (is_operator_only(*command) && !call.from_operator) return Status::kForbidden;
   if (event == api::kCatalogue) {
     return catalogue_.apply(*command, decode<api::Result>(call.result).value_or(Status::kInvalid));
@@ -20,9 +35,7 @@ api::Result Model::apply(const Recorded& call) {
   if (is_for_catalogue(*command)) {
     return Status::kInvalid;
   }
-  if (std::exchange(now_, call.stamp.time) != call.stamp.time) {
-    for (const auto& [id, sale] : live_) sale->has_holds_at(now_);
-  }
+  pass_time(call.stamp.time);
   if (const auto* creation = std::get_if<api::CreateEvent>(&*command))
     return create(event, *creation, call.stamp.time);
   const auto* archiving = std::get_if<api::Archive>(&*command);
@@ -37,25 +50,61 @@ api::Result Model::apply(const Recorded& call) {
   }
   Sale& sale = *found->second;
 
+  api::Result result = sale.apply(*command, circumstances_of(call, sale));
+  if (sale.has_list()) with_lists_.emplace(event, &sale);
+  if (archiving != nullptr && status_of(result) == Status::kOk) archive(event);
+  return result;
+}
+
+Circumstances Model::circumstances_of(const Recorded& call, const Sale& sale) const {
   Circumstances circumstances{call.stamp.time, call.payload};
-  if (!call.result_is_digest && holds<api::Held, api::Result>(call.result)) {
-    api::HoldId& id = circumstances.new_hold.emplace();
+  if (call.result_is_digest) return circumstances;
+  if (holds<api::Held, api::Result>(call.result)) {
+    api::HoldId id;
     (void)Reader(call.result.subspan(call.result[0] < codec::kExtendedTag
                                          ? 1
                                          : std::min<size_t>(2, call.result.size())))
         .get(id);
-    // An ID that was given out before must not match.
-    while (sale.has_issued(id)) ++id.value;
+    circumstances.new_hold = sale.unissued(id);
   }
-  api::Result result = sale.apply(*command, circumstances);
-  if (archiving != nullptr && status_of(result) == Status::kOk) archive(event);
-  return result;
+  if (background_.loss_accepted && holds<api::Purchased, api::Result>(call.result)) {
+    if (const std::optional<api::Result> got = decode<api::Result>(call.result))
+      circumstances.new_order = std::get<api::Purchased>(*got).order;
+  }
+  if (may_be_in_older_format()) circumstances.older_answer = call.result;
+  return circumstances;
+}
+
+// The lists have a round in each millisecond. After one that took nothing, the others can take
+// nothing either until a hold expires or a sale opens.
+void Model::pass_time(UnixMs now) {
+  for (bool busy = true; now_ != now;) {
+    UnixMs next = now;
+    for (const auto& [id, sale] : with_lists_)
+      next = std::min(next, busy ? now_ + 1 : sale->next_change());
+    const bool goes_on = next > std::exchange(now_, next);
+    for (const auto& [id, sale] : live_) sale->pass_time(now_);
+    busy = false;
+    for (const auto& [id, sale] : with_lists_) busy |= goes_on && sale->run_round();
+  }
+}
+
+void Model::move_holds(UnixMs from, UnixMs to) {
+  pass_time(from);
+  now_ = to;
+  for (const auto& [id, sale] : live_) sale->skip_time(to);
+}
+
+bool Model::has_holds_at(UnixMs time) {
+  pass_time(time);
+  return std::ranges::any_of(live_, [](auto sale) { return sale.second->has_holds(); });
 }
 
 void Model::archive(api::EventId event) {
   archived_.insert(event);
   if (live_.contains(event)) live_[event]->release_packages();
   live_.erase(event);
+  with_lists_.erase(event);
 }
 
 api::Result Model::create(api::EventId event, const api::CreateEvent& command, UnixMs now) {
@@ -73,12 +122,10 @@ api::Result Model::create(api::EventId event, const api::CreateEvent& command, U
   if (api::is_date(event) && (manifest->decimals_assumed || manifest->decimals != series_decimals_))
     return Status::kInvalid;
   manifests_[event] = reading;
-  // As docs/backup.md has it.
-  constexpr UnixMs kStartOf2020 = 1'577'836'800'000;
-  const uint64_t base = api::follows_restore(event) ? (now - kStartOf2020) * 4096 : 0;
-  live_[event] =
-      &sales_.emplace_back(event, live_, *manifest, command.packed_manifest, keep_feed_, base);
-  sales_.back().has_holds_at(now);
+  const uint64_t base = api::follows_restore(event) ? leap_at(now) : 0;
+  live_[event] = &sales_.emplace_back(event, live_, *manifest, command.packed_manifest, keep_feed_,
+                                      base, disclosures_[event]);
+  sales_.back().skip_time(now);
   return Status::kOk;
 }
 

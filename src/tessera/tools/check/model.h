@@ -2,6 +2,7 @@
 // its archive.
 #pragma once
 
+#include "tessera/tools/check/background.h"
 #include "tessera/tools/check/catalogue.h"
 #include "tessera/tools/check/record.h"
 #include "tessera/tools/check/sale.h"
@@ -10,21 +11,20 @@ namespace tessera::check {
 
 class Model {
  public:
-  explicit Model(bool keep_feed) : keep_feed_(keep_feed) {}
+  // The background must outlive it.
+  Model(const Background& background, bool keep_feed, Disclosures disclosures)
+      : background_(background), keep_feed_(keep_feed), disclosures_(std::move(disclosures)) {}
   // Its sales point into it.
   Model(const Model&) = delete;
 
   // The result that the call should have had. Calls come in log order, and each ID only once. Of
-  // the call's own result it uses only what it cannot know: a new hold's ID, a catalogue entry.
+  // the call's own result it uses only what it cannot know: a new hold's ID, a catalogue entry,
+  // or how far a loss has made the orders' numbers leap.
   api::Result apply(const Recorded& call);
-  // As in Sale.
-  void move_holds(UnixMs from, UnixMs to) {
-    for (const auto& [event, sale] : live_) sale->move_holds(from, to);
-  }
-  bool has_holds_at(UnixMs time) {
-    return std::ranges::any_of(live_,
-                               [time](auto sale) { return sale.second->has_holds_at(time); });
-  }
+  // Log time goes on until `from`, and from there to `to` without ageing any hold.
+  void move_holds(UnixMs from, UnixMs to);
+  // Lets time pass until then, and says whether any is still live.
+  bool has_holds_at(UnixMs time);
   [[nodiscard]] bool is_live(api::EventId event) const { return live_.contains(event); }
   // Also for an Archive that took effect without an answer.
   void archive(api::EventId event);
@@ -34,8 +34,14 @@ class Model {
 
  private:
   api::Result create(api::EventId event, const api::CreateEvent& command, UnixMs now);
+  void pass_time(UnixMs now);
+  [[nodiscard]] Circumstances circumstances_of(const Recorded& call, const Sale& sale) const;
+  [[nodiscard]] bool may_be_in_older_format() const { return with_lists_.empty(); }
 
+  const Background& background_;
   bool keep_feed_;
+  Disclosures disclosures_;
+  std::map<api::EventId, Sale*> with_lists_;  // The live ones.
   UnixMs now_ = 0;
   std::deque<Sale> sales_;
   Sale::Kin live_;

@@ -12,9 +12,10 @@ constexpr size_t kMaxBufferedBytes = 16 * kMiB;
 // Shorter results stay whole, so that a wrong one can be shown.
 constexpr size_t kMaxWholeReadBytes = 64;
 
-// The model learns the catalogue's entries from answers, and which dates are archived.
+// The model learns the catalogue's entries from answers, which dates are archived, and what the
+// waiting lists disclose.
 bool teaches_the_model(const Call& call) {
-  return call.event == api::kCatalogue ||
+  return call.event == api::kCatalogue || discloses(call.result) ||
          (api::is_series(call.event) && holds<api::Availability, api::Result>(call.result));
 }
 
@@ -35,9 +36,10 @@ uint64_t id_digest(uint64_t event, const RequestId& id) {
   return checksum_of(client, event).value + id.counter;
 }
 
-// The two refusals speak of other tries, and the model must know beforehand whether to keep a feed.
+// The two refusals speak of other tries, and the model must know beforehand whether to keep a feed,
+// and what the lists disclose.
 bool is_step(const Call& call) {
-  if (call.fate != Fate::kAnswered) return false;
+  if (call.fate != Fate::kAnswered || discloses(call.result)) return false;
   if (!call.write) return !holds<api::ReadChanges, api::Command>(call.command);
   return call.only_try && !is_status(call.result, api::Status::kIdReused) &&
          !is_status(call.result, api::Status::kEventArchived);

@@ -20,9 +20,9 @@ class Replay {
   Replay(Inquiry& inquiry, Foresight foresight)
       : inquiry_(inquiry), foresight_(std::move(foresight)) {}
 
-  void run(Merge steps) {
+  void run(Merge steps, const Background& background) {
     Verdict& verdict = inquiry_.verdict;
-    Model model(foresight_.reads_feed);
+    Model model(background, foresight_.reads_feed, std::move(foresight_.disclosures));
     bool agrees = true;
     std::optional<Stamp> last;
     while (const Recorded* call = steps.next()) {
@@ -36,6 +36,8 @@ class Replay {
     for (const Sale& sale : model.sales()) {
       ++verdict.events;
       verdict.places_sold += sale.places_sold();
+      verdict.lists.merge(sale.list_totals(background.last_bot));
+      verdict.holds_thawed += sale.holds_thawed();
       verdict.orders += sale.orders();
       verdict.orders_read_back += sale.orders_read_back();
     }
@@ -110,15 +112,16 @@ class Replay {
 
 }  // namespace
 
-void check_event(uint64_t event, Spool& spool, const Exchange& exchange, Standstills standstills,
-                 Arrivals arrivals, MarkWriter& marks, Verdict& verdict) {
-  Inquiry inquiry{event, spool, exchange, {event, arrivals, standstills}, marks, verdict};
+void check_event(uint64_t event, Spool& spool, const Exchange& exchange,
+                 const Background& background, MarkWriter& marks, Verdict& verdict) {
+  Inquiry inquiry{event, spool,  exchange, {event, background.arrivals, background.standstills},
+                  marks, verdict};
   std::vector<Chunk> steps;
   std::vector<Chunk> tries;
   for (Chunk& chunk : spool.take(event)) (chunk.first ? steps : tries).push_back(std::move(chunk));
-  const Foresight foresight = join_tries(std::move(tries), inquiry);
+  Foresight foresight = join_tries(std::move(tries), inquiry);
   std::ranges::move(spool.take(event), std::back_inserter(steps));
-  Replay(inquiry, foresight).run({std::move(steps), spool, exchange});
+  Replay(inquiry, std::move(foresight)).run({std::move(steps), spool, exchange}, background);
 }
 
 }  // namespace tessera::check

@@ -27,13 +27,14 @@ api::Standing standing(uint16_t pool, int count) {
 }  // namespace
 
 Sale::Sale(api::EventId id, const Kin& kin, const api::Manifest& manifest, Bytes packed_manifest,
-           bool keep_feed, uint64_t base)
+           bool keep_feed, uint64_t base, const Disclosure& disclosure)
     : id_(id),
       kin_(kin),
       base_(base),
       editions_{{manifest.terms}},
       packed_manifest_(std::move(packed_manifest)),
-      keep_feed_(keep_feed) {
+      keep_feed_(keep_feed),
+      disclosure_(disclosure) {
   for (const api::Tier& tier : manifest.tiers) editions_[0].prices.push_back(tier.price);
   venue_.grow(manifest);
   seating_ = {digest_of(encode(manifest.sections)),
@@ -46,55 +47,18 @@ Sale::Sale(api::EventId id, const Kin& kin, const api::Manifest& manifest, Bytes
 
 Result Sale::apply(const api::Command& command, const Circumstances& circumstances) {
   at_ = circumstances;
-  expire_holds();
   Result result = std::visit(
       [this]<class T>(const T& typed) -> Result {
         if constexpr (api::CatalogueCommand<T> || api::PlacementCommand<T> || api::FeedCommand<T> ||
-                      api::ListCommand<T> ||
-                      api::OneOf<T, api::CreateEvent, api::FreezeHolds, api::ThawHolds,
-                                 api::ReadFreeze, api::ReadSeat>) {
+                      std::same_as<T, api::CreateEvent>) {
           return Status::kInvalid;
         } else {
           return run(typed);
         }
       },
       command);
-  at_.new_hold.reset();
+  at_ = {at_.now};
   return result;
-}
-
-void Sale::expire_holds() {
-  for (; !deadlines_.empty(); deadlines_.pop()) {
-    const auto [deadline, number] = deadlines_.top();
-    Hold& hold = holds_[number - 1];
-    if (hold.status != Status::kOk || hold.info.deadline != deadline) continue;
-    if (deadline > at_.now) return;
-    hold.status = Status::kExpired;
-    give_back(
-        hold.info.buyer, hold.channel, SeatState::kHeld,
-        {ChangeKind::kExpired, deadline, hold.info.places, number, 0, 0, 0, hold.info.revision});
-  }
-}
-
-bool Sale::has_holds_at(UnixMs time) {
-  at_.now = time;
-  expire_holds();
-  return !deadlines_.empty();
-}
-
-void Sale::move_holds(UnixMs from, UnixMs to) {
-  if (!has_holds_at(from) || from == to) return;
-  for (auto old = std::exchange(deadlines_, {}); !old.empty(); old.pop()) {
-    const auto [deadline, number] = old.top();
-    Hold& hold = holds_[number - 1];
-    if (hold.status != Status::kOk || hold.info.deadline != deadline) continue;
-    hold.created += to - from;
-    hold.info.deadline += to - from;
-    deadlines_.emplace(hold.info.deadline, number);
-  }
-  note({.kind = to < from ? ChangeKind::kRewound : ChangeKind::kReturned,
-        .time = to,
-        .rewound_ms = std::max(from, to) - std::min(from, to)});
 }
 
 const Sale::Channel* Sale::channel_named(const std::string& name) const {
@@ -149,7 +113,7 @@ Result Sale::run(const api::HoldBest& command) {
   const Channel* channel = channel_named(command.channel);
   if (const Status status = may_hold(places, channel); status != Status::kOk) return status;
   if (venue_.free_seats(command, channel->number) < command.count) {
-    return venue_.has_seats(command) ? Status::kSoldOut : Status::kNoSeats;
+    return venue_.has_seats(command) ? sold_out(venue_.held_seats(command)) : Status::kNoSeats;
   }
   if (const auto first = venue_.best_adjacent(command, channel->number)) {
     places.seats = {{*first, command.count}};
@@ -171,12 +135,18 @@ Result Sale::run(const api::HoldStanding& command) {
   return grant(command.buyer, places, *channel);
 }
 
+Result Sale::sold_out(uint32_t held) const {
+  if (held == 0 || at_.older_format_gave(Status::kSoldOut)) return Status::kSoldOut;
+  return api::SoldOut{held};
+}
+
 // The seats are free.
 Result Sale::grant(api::BuyerId buyer_id, const Places& places, const Channel& channel) {
   const api::Terms& terms = editions_.back().terms;
   const auto [pool, standing_count] = places.standing;
   if (standing_count > 0 && venue_.pools()[pool].seen_by(channel.number).free < standing_count)
-    return Status::kSoldOut;
+    return sold_out(venue_.pools()[pool].held);
+  if (channel.number == 0 && is_wanted(places)) return Status::kOthersWaiting;
   const auto more = static_cast<int64_t>(count_of(places));
   const auto [where, fewer] = replaced_.value_or(std::pair(this, 0));
   if (is_too_much(buyer_id, more - (where == this ? fewer : 0))) return Status::kOverLimit;
@@ -190,18 +160,19 @@ Result Sale::grant(api::BuyerId buyer_id, const Places& places, const Channel& c
 // A package's part has no ID, and is not listed among its buyer's holds.
 api::Held Sale::enter_hold(api::BuyerId buyer_id, const Places& places, const Channel& channel,
                            uint64_t hold_ms) {
+  catch_up();
   Buyer& buyer = buyers_[buyer_id];
   const api::HoldId id = at_.new_hold.value_or(api::HoldId{});
   const UnixMs deadline = at_.now + hold_ms;
   const api::Money total = price_of(places, revision());
-  holds_.push_back({.info = {id, buyer_id, places, total, deadline, revision()},
-                    .created = at_.now,
+  holds_.push_back({.info = {id, buyer_id, places, total, deadline - still_ms_, revision()},
+                    .created = at_.now - still_ms_,
                     .buyers_previous = buyer.newest_hold,
                     .channel = channel.number});
   const auto number = static_cast<uint32_t>(holds_.size());
   buyer.places += count_of(places);
   if (at_.new_hold) hold_numbers_[id.value] = buyer.newest_hold = number;
-  deadlines_.emplace(deadline, number);
+  deadlines_.emplace(deadline - still_ms_, number);
   venue_.claim(places, channel.number, SeatState::kFree, SeatState::kHeld);
   if (channel.number != 0 && places.standing.count > 0)
     note({.kind = ChangeKind::kUnblocked,
@@ -215,18 +186,26 @@ api::Held Sale::enter_hold(api::BuyerId buyer_id, const Places& places, const Ch
 Result Sale::run(const api::Extend& command) {
   const uint32_t number = number_of(command.hold);
   if (status_of(number) != Status::kOk) return status_of(number);
-  Hold& hold = holds_[number - 1];
-  const api::Terms& terms = editions_[counted(hold.info.revision)].terms;
-  const uint64_t cap_ms = terms.max_hold_ms != 0 ? terms.max_hold_ms : 2 * terms.hold_ms;
-  const UnixMs wanted = at_.now + std::min(command.for_ms, hold.created + cap_ms - at_.now);
-  if (wanted > hold.info.deadline) extend(number, wanted);
-  return api::Extended{hold.info.deadline - at_.now};
+  catch_up();
+  const Hold& hold = holds_[number - 1];
+  const uint64_t age_ms = at_.now - still_ms_ - hold.created;
+  const uint64_t left_ms = info_of(hold).deadline - at_.now;
+  const auto left_under = [&](const api::Terms& terms) {
+    const uint64_t cap_ms = terms.max_hold_ms != 0 ? terms.max_hold_ms : 2 * terms.hold_ms;
+    return std::max(left_ms, std::min(command.for_ms, cap_ms - std::min(cap_ms, age_ms)));
+  };
+  api::Extended extended{left_under(editions_[counted(hold.info.revision)].terms)};
+  if (!at_.older_format_gave(extended))
+    extended.expires_in_ms = std::max(extended.expires_in_ms, left_under(editions_.back().terms));
+  if (extended.expires_in_ms > left_ms) extend(number, at_.now + extended.expires_in_ms);
+  return extended;
 }
 
 void Sale::extend(uint32_t number, UnixMs deadline) {
+  catch_up();
   api::HoldInfo& hold = holds_[number - 1].info;
-  hold.deadline = deadline;
-  deadlines_.emplace(deadline, number);
+  hold.deadline = deadline - still_ms_;
+  deadlines_.emplace(hold.deadline, number);
   note({ChangeKind::kExtended, at_.now, {}, number, 0, deadline, 0, hold.revision});
   for_each_part(number, [deadline](Sale& date, uint32_t part) { date.extend(part, deadline); });
 }
@@ -251,9 +230,14 @@ void Sale::release(uint32_t number, const Places& freed) {
   held = {without(held.seats, freed.seats),
           standing(held.standing.pool, held.standing.count - freed.standing.count)};
   hold.info.total = price_of(held, hold.info.revision);
-  if (count_of(held) == 0) hold.status = Status::kReleased;
+  if (count_of(held) == 0) end_hold(hold, Status::kReleased);
   give_back(hold.info.buyer, hold.channel, SeatState::kHeld,
             {ChangeKind::kReleased, at_.now, freed, number, 0, 0, 0, hold.info.revision});
+}
+
+void Sale::end_hold(Hold& hold, Status why) {
+  hold.status = why;
+  if (hold.is_offer) --list_.value().live_offers;
 }
 
 Result Sale::run(const api::Purchase& command) {
@@ -274,8 +258,8 @@ Result Sale::run(const api::Purchase& command) {
 
 api::Order& Sale::sell(uint32_t number, const std::string& reference, Checksum payload) {
   Hold& hold = holds_[number - 1];
-  hold.status = Status::kAlreadyPurchased;
-  hold.order = shown(orders_.size() + 1);
+  end_hold(hold, Status::kAlreadyPurchased);
+  hold.order = next_order();
   if (!reference.empty()) references_[reference] = hold.order;
   orders_.push_back(
       {.info = {.id = hold.order,
@@ -295,12 +279,28 @@ api::Order& Sale::sell(uint32_t number, const std::string& reference, Checksum p
   return orders_.back().info;
 }
 
+size_t Sale::orders_through(api::OrderId id) const {
+  if (counted(id) - 1 < orders_.size() && orders_[counted(id) - 1].info.id == id)
+    return counted(id);
+  return std::ranges::upper_bound(orders_, id, {}, [](const Order& one) { return one.info.id; }) -
+         orders_.begin();
+}
+
+// No answer tells when the numbers leapt, so any time since the last order will do.
+api::OrderId Sale::next_order() const {
+  const api::OrderId next = orders_.empty() ? shown(1) : orders_.back().info.id + 1;
+  const UnixMs since = orders_.empty() ? 0 : orders_.back().info.time;
+  const uint64_t base = at_.new_order - 1;
+  const bool has_leapt = at_.new_order > next && base >= leap_at(since) && base <= leap_at(at_.now);
+  return has_leapt ? at_.new_order : next;
+}
+
 Result Sale::receipt_of(api::OrderId id) const {
-  const api::Order& order = orders_[counted(id) - 1].info;
+  const api::Order& order = order_at(id).info;
   auto refunded = static_cast<uint32_t>(count_of(order.refunded));
   uint64_t places = count_of(order.places);
   if (!order.lineage.parts.empty()) {
-    const Package& package = packages_.at(orders_[counted(id) - 1].hold);
+    const Package& package = packages_.at(order_at(id).hold);
     std::tie(places, refunded) = std::pair(package.places, package.refunded);
   }
   if (refunded == places) return api::OrderRefunded{id};

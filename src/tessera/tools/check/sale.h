@@ -8,7 +8,9 @@
 #include <queue>
 
 #include "tessera/tickets/api/seen.h"
+#include "tessera/tools/check/line.h"
 #include "tessera/tools/check/venue.h"
+#include "tessera/tools/check/verdict.h"
 
 namespace tessera::check {
 
@@ -18,7 +20,21 @@ struct Circumstances {
   Checksum payload;
   // What a granted hold is to be called. Real IDs are enciphered, so the model learns them.
   std::optional<api::HoldId> new_hold;
+  // What a new order was called, if a loss may have made the numbers leap. Otherwise 0.
+  api::OrderId new_order = 0;
+  // The call's own result, if its group may have been in a format before 6. Otherwise empty.
+  ByteView older_answer;
+
+  [[nodiscard]] bool older_format_gave(const api::Result& result) const {
+    return !older_answer.empty() && std::ranges::equal(older_answer, encode(result));
+  }
 };
+
+// Where an event's numbers go on from after a restore or a loss, as docs/backup.md has it.
+constexpr uint64_t leap_at(UnixMs time) {
+  constexpr UnixMs kStartOf2020 = 1'577'836'800'000;
+  return (time - std::min(time, kStartOf2020)) * 4096;
+}
 
 // Results are as the record keeps them: an order's payload is its payload_token().
 class Sale {
@@ -28,26 +44,42 @@ class Sale {
 
   // The manifest must be valid. The feed is large, so it is kept only for a record that reads it.
   // Its holds, orders, changes and later revisions are numbered from `base` + 1.
+  // The disclosure must outlive it.
   Sale(api::EventId id, const Kin& kin, const api::Manifest& manifest, Bytes packed_manifest,
-       bool keep_feed, uint64_t base);
+       bool keep_feed, uint64_t base, const Disclosure& disclosure);
 
   // Takes any command but CreateEvent and the catalogue's. Of Archive it gives only the answer.
   api::Result apply(const api::Command& command, const Circumstances& circumstances);
-  // Log time goes from the one to the other, and no hold ages.
-  void move_holds(UnixMs from, UnixMs to);
-  // Lets time pass until then, and says whether any is still live.
-  bool has_holds_at(UnixMs time);
+
+  // Log time goes on until then, and holds expire. The caller runs the list's rounds.
+  void pass_time(UnixMs now);
+  // Log time goes there from the present, and no hold ages.
+  void skip_time(UnixMs to);
+  // The list's round of this millisecond. Returns whether it took any entry.
+  bool run_round();
+  // The next time at which a hold expires or the sale opens, or kNoTime.
+  UnixMs next_change();
+  static constexpr UnixMs kNoTime = UINT64_MAX;
+  bool has_holds() { return next_deadline() != kNoTime; }
+
   // Those that are live and have a part here, before it is archived.
   void release_packages();
 
-  [[nodiscard]] bool has_issued(api::HoldId hold) const {
-    return hold_numbers_.contains(hold.value);
+  // The ID itself, unless it was given out before. An answer with it then does not match.
+  [[nodiscard]] api::HoldId unissued(api::HoldId hold) const {
+    while (hold_numbers_.contains(hold.value)) ++hold.value;
+    return hold;
   }
+  [[nodiscard]] bool has_list() const { return list_.has_value(); }
+  // Buyers up to `last_bot` are counted apart.
+  [[nodiscard]] ListTotals list_totals(api::BuyerId last_bot) const;
   [[nodiscard]] uint64_t places_sold() const { return venue_.totals().total.sold; }
+  [[nodiscard]] uint64_t holds_thawed() const { return holds_thawed_; }
   [[nodiscard]] uint64_t orders() const { return orders_.size(); }
   [[nodiscard]] uint64_t orders_read_back() const;
 
  private:
+  // Its times are less still_ms_, so that a standstill changes no hold. info_of() shows it.
   struct Hold {
     api::HoldInfo info;
     UnixMs created = 0;
@@ -56,6 +88,7 @@ class Sale {
     uint32_t buyers_previous = 0;
     ChannelNumber channel = 0;
     bool for_exchange = false;
+    bool is_offer = false;
   };
   struct Order {
     api::Order info;
@@ -94,6 +127,12 @@ class Sale {
     uint32_t seats = 0;
     bool operator==(const Seating&) const = default;
   };
+  struct List {
+    Line line;
+    uint32_t max_offers = 0;
+    uint32_t live_offers = 0;
+    std::deque<Line::Entry> offers;  // The entries as they were when they got them.
+  };
   using Deadline = std::pair<UnixMs, uint32_t>;  // And the hold's number.
 
   // In sale.cpp.
@@ -104,6 +143,30 @@ class Sale {
   api::Result run(const api::Release& command);
   api::Result run(const api::Purchase& command);
   api::Result run(const api::Refund& command);
+  // In sale_clock.cpp.
+  api::Result run(const api::FreezeHolds& command);
+  api::Result run(const api::ThawHolds& command);
+  api::Result run(const api::ReadFreeze& command);
+  api::Result set_frozen(bool frozen);
+  [[nodiscard]] bool is_frozen() const;
+  // Tells the feed of the time for which the holds have been frozen.
+  void catch_up(bool always_tells = false);
+  UnixMs next_deadline();
+  [[nodiscard]] api::HoldInfo info_of(const Hold& hold) const;
+  // In sale_list.cpp.
+  api::Result run(const api::SetList& command);
+  api::Result run(const api::JoinList& command);
+  api::Result run(const api::LeaveList& command);
+  api::Result run(const api::ReadListEntry& command);
+  api::Result run(const api::ReadList& command);
+  api::Result run(const api::ReadOffers& command);
+  api::Result run(const api::ExportList& command);
+  void draw_if_due();
+  [[nodiscard]] bool fits(const api::Wanted& wanted) const;
+  // Whether a waiting entry that fits wants any of them.
+  bool is_wanted(const api::Places& places);
+  void offer(Line::Entry& entry);
+  [[nodiscard]] api::ListEntry entry_of(const Line::Entry& entry) const;
   // In sale_series.cpp.
   api::Result run(const api::HoldPackage& command);
   // Both are null unless it is live.
@@ -155,13 +218,22 @@ class Sale {
   api::Result run(const api::ReadChanges& command);
   api::Result run(const api::ExportOrders& command);
   api::Result run(const api::ReadBlocks& command);
+  api::Result run(const api::ReadSeat& command);
+  // Of the series' hold, if this hold is a part of one. Otherwise 0.
+  [[nodiscard]] uint32_t package_with(uint32_t part) const;
 
   // Between a count and the number that callers see. What is below the first counts as 0.
   [[nodiscard]] uint64_t shown(uint64_t count) const { return count == 0 ? 0 : base_ + count; }
   [[nodiscard]] uint64_t counted(uint64_t number) const { return number - std::min(number, base_); }
-  [[nodiscard]] bool has_order(api::OrderId id) const { return counted(id) - 1 < orders_.size(); }
+  // Orders' numbers ascend, but may have leapt.
+  [[nodiscard]] size_t orders_through(api::OrderId id) const;
+  [[nodiscard]] bool has_order(api::OrderId id) const {
+    return orders_through(id) > 0 && order_at(id).info.id == id;
+  }
+  [[nodiscard]] api::OrderId next_order() const;
 
-  void expire_holds();
+  [[nodiscard]] api::Result sold_out(uint32_t held) const;
+  void end_hold(Hold& hold, api::Status why);
   [[nodiscard]] api::Result receipt_of(api::OrderId id) const;
   // An empty name finds the general sale. Null if there is none.
   [[nodiscard]] const Channel* channel_named(const std::string& name) const;
@@ -175,7 +247,10 @@ class Sale {
   void release(uint32_t number, const api::Places& freed);
   api::Order& sell(uint32_t number, const std::string& reference, Checksum payload);
   api::Refunded refund(Order& whole, const api::Places& freed, ChannelNumber to = 0);
-  Order& order_at(api::OrderId id) { return orders_[counted(id) - 1]; }
+  Order& order_at(api::OrderId id) { return orders_[orders_through(id) - 1]; }
+  [[nodiscard]] const Order& order_at(api::OrderId id) const {
+    return orders_[orders_through(id) - 1];
+  }
   static api::Places kept_of(const api::Order& order);
   [[nodiscard]] uint32_t number_of(api::HoldId hold) const;
   [[nodiscard]] api::Status status_of(uint32_t hold_number) const;
@@ -234,6 +309,12 @@ class Sale {
   Circumstances at_;
   bool paused_ = false;
   bool cancelled_ = false;
+  bool frozen_ = false;    // A date goes by its series'.
+  uint64_t still_ms_ = 0;  // All the time that aged no hold. It wraps for steps back.
+  int64_t untold_ms_ = 0;  // The frozen part of that, since the holds last caught up.
+  uint64_t holds_thawed_ = 0;
+  const Disclosure& disclosure_;
+  std::optional<List> list_;
   std::deque<Hold> holds_;  // By number less one, as are orders.
   std::deque<Order> orders_;
   absl::flat_hash_map<uint64_t, uint32_t> hold_numbers_;

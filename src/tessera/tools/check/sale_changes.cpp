@@ -119,7 +119,7 @@ api::OrderChanged Sale::change(const api::ChangeOrder& command) {
 
 api::OrderId Sale::pass_on(Order& old, const api::ChangeOrder& command) {
   const api::BuyerId buyer = command.to.value_or(0);
-  api::Order made{.id = shown(orders_.size() + 1),
+  api::Order made{.id = next_order(),
                   .buyer = buyer,
                   .time = at_.now,
                   .places = command.pass,

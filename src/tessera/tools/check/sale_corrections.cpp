@@ -251,6 +251,7 @@ Result Sale::run(const api::Amend& command) {
   if (encode(edition) == encode(editions_.back())) return api::Amended{revision()};
   if (!may_revise(1, edition.prices.size())) return Status::kTooMany;
   revise(edition);
+  draw_if_due();
   return api::Amended{revision()};
 }
 
@@ -386,7 +387,7 @@ Result Sale::run(const api::OpenChannel& command) {
 
 Result Sale::run(const api::ErasePayload& command) {
   if (!has_order(command.order)) return Status::kUnknownOrder;
-  api::Order& order = orders_[counted(command.order) - 1].info;
+  api::Order& order = order_at(command.order).info;
   order.payload.clear();
   if (!std::exchange(order.payload_erased, true))
     note({.kind = ChangeKind::kErased, .time = at_.now, .order = order.id});

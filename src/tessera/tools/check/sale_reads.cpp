@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "tessera/base/check.h"
+#include "tessera/tools/check/places.h"
 #include "tessera/tools/check/sale.h"
 
 namespace tessera::check {
@@ -61,9 +62,9 @@ Result Sale::run(const api::ReadHold& command) {
   if (status != Status::kOk && status != Status::kAlreadyPurchased) return status;
   const Hold& hold = holds_[number - 1];
   if (status != Status::kOk) return receipt_of(hold.order);
-  if (!packages_.contains(number)) return hold.info;
+  if (!packages_.contains(number)) return info_of(hold);
   api::Held held{
-      command.hold, {}, hold.info.total, hold.info.deadline - at_.now, hold.info.revision};
+      command.hold, {}, hold.info.total, info_of(hold).deadline - at_.now, hold.info.revision};
   for_each_part(number, [&](const Sale& date, uint32_t own) {
     const api::HoldInfo& part = date.holds_[own - 1].info;
     held.parts.push_back({date.id_, part.total, 0, part.places, part.revision});
@@ -73,7 +74,7 @@ Result Sale::run(const api::ReadHold& command) {
 
 Result Sale::run(const api::ReadOrder& command) {
   if (!has_order(command.order)) return Status::kUnknownOrder;
-  Order& order = orders_[counted(command.order) - 1];
+  Order& order = order_at(command.order);
   order.read_back = true;
   return order.info;
 }
@@ -90,10 +91,10 @@ Result Sale::run(const api::ReadBuyer& command) {
   for (uint32_t number = buyer.newest_hold;
        number != 0 && info.holds.size() < api::kMaxItemsPerPage;
        number = holds_[number - 1].buyers_previous) {
-    if (status_of(number) == Status::kOk) info.holds.push_back(holds_[number - 1].info);
+    if (status_of(number) == Status::kOk) info.holds.push_back(info_of(holds_[number - 1]));
   }
   for (api::OrderId id = buyer.newest_order; id != 0 && info.orders.size() < api::kMaxItemsPerPage;
-       id = orders_[counted(id) - 1].buyers_previous) {
+       id = order_at(id).buyers_previous) {
     info.orders.push_back(id);
   }
   return info;
@@ -122,7 +123,8 @@ Result Sale::run(const api::ExportOrders& command) {
   api::OrderPage page;
   const size_t limit = std::min(command.limit, api::kMaxOrdersPerPage);
   api::Seen seen(command.seen);
-  for (size_t i = counted(command.after); i < orders_.size() && page.orders.size() < limit; ++i) {
+  for (size_t i = orders_through(command.after); i < orders_.size() && page.orders.size() < limit;
+       ++i) {
     page.orders.push_back(orders_[i].info);
     if (!command.with_payloads) page.orders.back().payload.clear();
     orders_[i].read_back |= command.with_payloads;
@@ -148,6 +150,39 @@ Result Sale::run(const api::ReadBlocks& command) {
     page.runs.push_back({{first, end - first}, block_reasons_[block_of_seat_[first]]});
   }
   return page;
+}
+
+uint32_t Sale::package_with(uint32_t part) const {
+  if (series() == nullptr) return 0;
+  for (const auto& [number, package] : series()->packages_) {
+    for (size_t i = 0; i < package.holds.size(); ++i) {
+      if (package.parts[i].event == id_ && package.holds[i] == part) return number;
+    }
+  }
+  return 0;
+}
+
+Result Sale::run(const api::ReadSeat& command) {
+  if (command.seat >= venue_.seats().size()) return Status::kUnknownSeat;
+  const api::Places seat{{{command.seat, 1}}};
+  api::SeatInfo info{.seat = command.seat,
+                     .state = venue_.seats()[command.seat].seen_by(0),
+                     .revision = revision()};
+  for (uint32_t number = 1; number <= holds_.size(); ++number) {
+    const Hold& hold = holds_[number - 1];
+    if (hold.status != Status::kOk || !includes(hold.info.places, seat)) continue;
+    const uint32_t package = package_with(number);
+    info.buyer = hold.info.buyer;
+    info.hold = (package != 0 ? series()->holds_[package - 1] : hold).info.hold;
+    info.in_package = package != 0;
+    info.deadline = info_of(hold).deadline;
+  }
+  for (const Order& order : orders_) {
+    if (!includes(kept_of(order.info), seat)) continue;
+    std::tie(info.buyer, info.order, info.reference) =
+        std::tie(order.info.buyer, order.info.id, order.info.reference);
+  }
+  return info;
 }
 
 }  // namespace tessera::check

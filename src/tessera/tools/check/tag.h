@@ -15,6 +15,11 @@ bool holds(ByteView encoded) {
          encoded[0] % codec::kExtendedTag == boost::mp11::mp_find<Variant, T>::value;
 }
 
+// Whether it is for Disclosure::learn.
+inline bool discloses(ByteView result) {
+  return holds<api::ListInfo, api::Result>(result) || holds<api::OfferPage, api::Result>(result);
+}
+
 inline bool is_status(ByteView result, api::Status status) {
   return result.size() == 2 && holds<api::Status, api::Result>(result) &&
          result[1] == static_cast<uint8_t>(status);

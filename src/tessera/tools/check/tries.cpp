@@ -63,6 +63,8 @@ class Join {
     steps_.clear();
     for (Recorded& call : all.calls) {
       foresight_.reads_feed |= holds<api::ReadChanges, api::Command>(call.command);
+      if (discloses(call.result) && !call.result_is_digest)
+        foresight_.disclosures[call.event].learn(call.result);
       if (call.write) writes.push_back({call.id, &call});
       if (call.answered && (!call.write || stands_alone(call))) add_step(call);
     }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "tessera/tools/check/itinerary.h"
+#include "tessera/tools/check/line.h"
 #include "tessera/tools/check/merge.h"
 
 namespace tessera::check {
@@ -25,6 +26,7 @@ struct Inquiry {
 // What the replay must know before it begins.
 struct Foresight {
   bool reads_feed = false;
+  Disclosures disclosures;
   // For each event with an Archive whose own answer is lost: when the first of them was sent.
   std::map<api::EventId, int64_t> unanswered_archives_us;
 };

@@ -101,6 +101,16 @@ uint32_t Venue::free_seats(const api::HoldBest& wish, ChannelNumber channel) con
   return free;
 }
 
+uint32_t Venue::held_seats(const api::HoldBest& wish) const {
+  uint32_t held = 0;
+  if (!wish.section && !wish.tier) {
+    for (const api::Counts& pool : totals_.pools) held += pool.held;
+    return totals_.total.held - held;
+  }
+  for (const Row& row : rows_) held += suits(row, wish) ? row.held : 0;
+  return held;
+}
+
 std::optional<SeatNumber> Venue::best_adjacent(const api::HoldBest& wish,
                                                ChannelNumber channel) const {
   std::optional<SeatNumber> neat;
@@ -188,11 +198,13 @@ api::Result Venue::best_of_all(const std::vector<Outlet>& outlets, const api::Ho
 void Venue::change(const api::SeatRuns& runs, const std::function<void(Seat&)>& edit) {
   for (const api::SeatRun run : runs) {
     for (SeatNumber seat = run.first; seat < run.first + run.count;) {
-      const Row& row = rows_[seats_[seat].row];
+      Row& row = rows_[seats_[seat].row];
       list_stretches(row, false);
       for (; seat < std::min(row.end, run.first + run.count); ++seat) {
         const SeatState before = seats_[seat].seen_by(0);
         edit(seats_[seat]);
+        row.held -= before == SeatState::kHeld ? 1 : 0;
+        row.held += seats_[seat].claim == SeatState::kHeld ? 1 : 0;
         for (api::Counts* counts :
              {&totals_.total, &totals_.sections[row.section], &totals_.tiers[row.tier]}) {
           --count_in(*counts, before);

@@ -60,6 +60,11 @@ class Venue {
   // Whether any seat, free or not, is in the section and tier.
   [[nodiscard]] bool has_seats(const api::HoldBest& wish) const;
   [[nodiscard]] uint32_t free_seats(const api::HoldBest& wish, ChannelNumber channel) const;
+  // In any channel.
+  [[nodiscard]] uint32_t held_seats(const api::HoldBest& wish) const;
+  [[nodiscard]] bool suits(const Seat& seat, const api::HoldBest& wish) const {
+    return suits(rows_[seat.row], wish);
+  }
   [[nodiscard]] std::optional<api::SeatNumber> best_adjacent(const api::HoldBest& wish,
                                                              ChannelNumber channel) const;
   [[nodiscard]] api::SeatRuns lowest_free(const api::HoldBest& wish, ChannelNumber channel) const;
@@ -92,6 +97,7 @@ class Venue {
     api::SeatNumber end = 0;
     uint16_t section = 0;
     uint16_t tier = 0;
+    uint32_t held = 0;
   };
   struct Section {
     api::SeatNumber first = 0;

@@ -21,7 +21,16 @@ void Verdict::report(Flaw flaw, std::string_view detail) {
     examples.push_back(fmt::format("{}: {}", name_of(flaw), detail));
 }
 
+void ListTotals::merge(const ListTotals& other) {
+  entries.merge(other.entries);
+  offers += other.offers;
+  places_sold.merge(other.places_sold);
+  places_sold_directly += other.places_sold_directly;
+}
+
 void Verdict::merge(const Verdict& other) {
+  lists.merge(other.lists);
+  holds_thawed += other.holds_thawed;
   calls += other.calls;
   checked += other.checked;
   events += other.events;

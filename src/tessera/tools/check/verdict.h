@@ -20,6 +20,23 @@ enum class Flaw : uint8_t {
 constexpr size_t kFlawKinds = 7;
 std::string_view name_of(Flaw flaw);
 
+struct Split {
+  uint64_t all = 0;
+  uint64_t bots = 0;
+
+  void merge(const Split& other) { all += other.all, bots += other.bots; }
+};
+
+// Over the events that have a waiting list, by the model.
+struct ListTotals {
+  Split entries;  // Buyers who have ever joined.
+  uint64_t offers = 0;
+  Split places_sold;                  // Less refunds.
+  uint64_t places_sold_directly = 0;  // Those of them that came from no offer.
+
+  void merge(const ListTotals& other);
+};
+
 struct Verdict {
   static constexpr size_t kMaxExamples = 20;
 
@@ -30,6 +47,8 @@ struct Verdict {
   uint64_t orders = 0;
   uint64_t orders_read_back = 0;  // Orders that a read showed with their payload.
   uint64_t clock_error_us = 0;    // The most that any process's times were given.
+  uint64_t holds_thawed = 0;      // Those that were live when a freeze ended.
+  ListTotals lists;
   std::array<uint64_t, kFlawKinds> flaws{};
   std::vector<std::string> examples;  // One line each, for people.
 

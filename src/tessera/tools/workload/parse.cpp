@@ -108,13 +108,16 @@ Traffic read_traffic(Fields fields, uint64_t users) {
   return traffic;
 }
 
-Mix read_mix(Fields fields, const Inventory& inventory) {
+Mix read_mix(Fields fields, const Inventory& inventory, bool has_lists) {
   const auto weight = [&](std::string_view key) { return fields.number(key, kWeight).value_or(0); };
-  const Mix mix{weight("hold_best"), weight("hold_seats"), weight("hold_standing"),
-                weight("read_availability"), weight("read_order")};
+  const Mix mix{weight("hold_best"),         weight("hold_seats"), weight("hold_standing"),
+                weight("read_availability"), weight("read_order"), weight("join"),
+                weight("read_entry")};
   fields.finish();
   const double seated = mix.hold_best + mix.hold_seats;
-  if (seated + mix.hold_standing + mix.read_availability + mix.read_order == 0) {
+  const double listed = mix.join + mix.read_entry;
+  if (listed > 0 && !has_lists) fields.fail("join", "and mix.read_entry need a [waiting_list]");
+  if (seated + listed + mix.hold_standing + mix.read_availability + mix.read_order == 0) {
     throw BadWorkload("mix needs a weight above 0");
   }
   if (mix.hold_standing > 0 && inventory.standing == 0) {
@@ -154,6 +157,26 @@ Tour read_tour(Fields fields, const Inventory& inventory) {
             share("transfer_share")};
   fields.finish();
   return tour;
+}
+
+WaitingList read_waiting_list(Fields fields, const Workload& workload) {
+  if (workload.inventory.replace_at_sold || workload.tour)
+    throw BadWorkload("waiting_list goes with neither inventory.replace_at_sold nor a tour");
+  const WaitingList list{fields.need("opens_at_s", fields.time("opens_at_s")),
+                         static_cast<uint32_t>(fields.whole("max_offers", {0, 1e9}).value_or(0))};
+  fields.finish();
+  return list;
+}
+
+PaymentStop read_payment_stop(Fields fields, const Workload& workload) {
+  if (workload.inventory.replace_at_sold)
+    throw BadWorkload("payment_stop does not go with inventory.replace_at_sold");
+  PaymentStop stop{.from = fields.need("at_s", fields.time("at_s"))};
+  stop.until = stop.from + fields.need("for_s", fields.time("for_s"));
+  stop.freezes = fields.word("holds", {"frozen", "ageing"}).value_or(0) == 0;
+  fields.finish();
+  if (stop.until > workload.duration) fields.fail("for_s", "must end within duration_s");
+  return stop;
 }
 
 Network read_network(Fields fields) {
@@ -224,15 +247,21 @@ Workload read_workload(const toml::table& root) {
   const Fields after_hold = fields.table("after_hold");
   const Fields network = fields.table("network");
   const Fields tour = fields.table("tour");
+  const Fields waiting_list = fields.table("waiting_list");
+  const Fields payment_stop = fields.table("payment_stop");
   std::vector<Fields> faults = fields.tables("fault");
   fields.finish();
 
   workload.inventory = read_inventory(inventory);
   workload.traffic = read_traffic(traffic, workload.users);
-  workload.mix = read_mix(mix, workload.inventory);
+  workload.mix = read_mix(mix, workload.inventory, root.contains("waiting_list"));
   workload.after_hold = read_after_hold(after_hold);
   workload.network = read_network(network);
   if (root.contains("tour")) workload.tour = read_tour(tour, workload.inventory);
+  if (root.contains("waiting_list"))
+    workload.waiting_list = read_waiting_list(waiting_list, workload);
+  if (root.contains("payment_stop"))
+    workload.payment_stop = read_payment_stop(payment_stop, workload);
   for (Fields& fault : faults) workload.faults.push_back(read_fault(fault));
   std::ranges::stable_sort(workload.faults, {}, &Fault::at);
   return workload;

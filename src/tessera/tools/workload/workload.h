@@ -68,6 +68,8 @@ struct Mix {
   double hold_standing = 0;
   double read_availability = 0;
   double read_order = 0;
+  double join = 0;
+  double read_entry = 0;
 };
 
 struct AfterHold {
@@ -86,6 +88,19 @@ struct Tour {
   double same_seats_share = 0;  // Of packages.
   double exchange_share = 0;    // Of purchases of seats on one date, as is the next.
   double transfer_share = 0;
+};
+
+// Each event has one, and opens during the run. Only bots then ask for holds.
+struct WaitingList {
+  Duration opens_at{};
+  uint32_t max_offers = 0;  // 0: no cap.
+};
+
+// The payment provider is down for a while, so no buyer can purchase.
+struct PaymentStop {
+  Duration from{};
+  Duration until{};
+  bool freezes = true;  // The operator freezes all holds meanwhile.
 };
 
 struct Network {
@@ -137,6 +152,8 @@ struct Workload {
   std::vector<Fault> faults;  // In order of time.
   double moves_per_s = 0;     // Of random events, beside the balancer's.
   std::optional<Tour> tour;
+  std::optional<WaitingList> waiting_list;
+  std::optional<PaymentStop> payment_stop;
 
   // A tour's series follows the events.
   [[nodiscard]] uint32_t slots() const { return inventory.all_events() + (tour ? 1 : 0); }

@@ -1,4 +1,4 @@
-#include "tessera/compat/bench/unlisted_gaps.h"
+#include "tessera/tools/bench/unlisted_gaps.h"
 
 #include <set>
 

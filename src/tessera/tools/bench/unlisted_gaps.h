@@ -1,4 +1,5 @@
-// A group of format 3 lists no standstills, so only its events' feeds tell of its outages.
+// No group lists its wait for the settlement of a loss, and one of format 3 lists no standstills at
+// all. Only its events' feeds tell of those.
 #pragma once
 
 #include <span>
@@ -8,7 +9,7 @@
 
 namespace tessera::bench {
 
-// Adds the gaps that the events' feeds show, and that no group has listed since its switch. They
+// Adds the gaps that the events' feeds show, and that no group has listed. They
 // have no positions.
 void add_unlisted_gaps(client::Client& client, std::span<const api::EventId> events,
                        Duration timeout, std::vector<api::Standstill>& found);
