@@ -255,12 +255,17 @@ TEST_F(SilentGroup, CopiesOfAClientKeepTheIdOfACallThatWaitsForItsThread) {
 
 struct IdsOfAProcess : Ids {
   IdsOfAProcess() : Ids(std::nullopt) {}
-  RequestId next(uint64_t event, Instant now) { return with_draw(event, burst.draw(now)); }
+  RequestId next(uint64_t event, Instant now) { return with_draw(event, burst.draw(now), now); }
+  // Makes the event a busy one, before it has answered.
+  void rush(uint64_t event) {
+    for (int call = 0; call < 20; ++call) next(event, {});
+  }
   Burst burst;
 };
 
 TEST(MadeUpIds, AreKeysUntilTheEventHasAnsweredInAFormatWithStrands) {
   IdsOfAProcess ids;
+  ids.rush(kEvent);
   ids.on_answer(kEvent, wire::kStrandFormat - 1);
   ids.on_answer(kEvent + 1, wire::kStrandFormat);
   const RequestId key = ids.next(kEvent, {});
@@ -270,8 +275,24 @@ TEST(MadeUpIds, AreKeysUntilTheEventHasAnsweredInAFormatWithStrands) {
   EXPECT_EQ(ids.next(kEvent, {}).counter, 1);
 }
 
+TEST(MadeUpIds, AreKeysWhileAnEventsCallsAreFarApartAndLeaveNoGapInItsStrand) {
+  IdsOfAProcess ids;
+  ids.on_answer(kEvent, wire::kStrandFormat);
+  Instant now;
+  uint64_t counted = 0;
+  for (const Duration gap : {1s, 0s, 1s, 0s}) {
+    RequestId id;
+    for (int call = 0; call < 20; ++call) {
+      id = ids.next(kEvent, now += gap);
+      counted += id.counter != 0 ? 1 : 0;
+    }
+    EXPECT_EQ(id.counter, gap == 0s ? counted : 0);
+  }
+}
+
 TEST(MadeUpIds, OfCopiesDifferInTheirDrawsAndSoonInTheirStrands) {
   IdsOfAProcess ids;
+  ids.rush(kEvent);
   ids.on_answer(kEvent, wire::kStrandFormat);
   const Uid strand = wire::strand_of(ids.next(kEvent, {}));
   ids.burst.end();

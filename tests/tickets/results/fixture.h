@@ -21,6 +21,7 @@ class ResultsTest : public testing::Test {
   void restart() {
     job_ = nullptr;
     store_ = std::make_unique<state::Store>(backend_);
+    store_->daybook().load();
     recorder_ = std::make_unique<Recorder>(*store_, kReused, bytes_of("secret"), limits_);
     events_.clear();
     // These are loaded as a start loads them, and the others when they are first used.
@@ -49,6 +50,7 @@ class ResultsTest : public testing::Test {
     Trail trail = results_of(from).start_trail(view);
     size_t pairs = 0;
     view->scan(state::Key::whole_event(from), {}, [&](ByteView suffix, ByteView value) {
+      if (suffix.front() >= state::kFirstLocalTable) return size_t{0};
       store_->put(state::Key::whole_event(to).add(suffix), value);
       results_of(to).note_copied(suffix, value);
       return ++pairs;

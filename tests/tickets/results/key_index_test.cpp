@@ -40,23 +40,13 @@ TEST(KeyIndex, TakesMoreBundlesThanItCanTellApart) {
   check_index(20'000, 0, 3 * KeyIndex::kBundles, 9);
 }
 
-// A known issue: nothing bounds an index.
-TEST(KeyIndex, IsExpectedToFailToLevelOff) {
-  KeyIndex index;
-  std::mt19937_64 random(1);
-  for (int round = 0; round < 4; ++round) {
-    const size_t before = index.bytes();
-    for (int key = 0; key < 50'000; ++key) index.add(random(), round);
-    EXPECT_GT(index.bytes(), before + 2 * 50'000);
-  }
-}
-
 TEST(KeyIndex, LosesNoKeyWhenAllCrowdIntoOneShard) {
   KeyIndex index;
   constexpr uint64_t kKeys = 66'000;
   for (uint64_t key = 0; key < kKeys; ++key) index.add(key << 22, key % 5);
   for (uint64_t key = 0; key < kKeys; ++key) ASSERT_TRUE(has(index, key << 22, key % 5)) << key;
   EXPECT_TRUE(index.find(kKeys << 22).empty());
+  EXPECT_EQ(index.list(0).size(), kKeys);
 }
 
 }  // namespace

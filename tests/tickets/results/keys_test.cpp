@@ -244,18 +244,19 @@ TEST_F(ResultsTest, APageThatIsBeingReadAheadIsNotReadAgain) {
 }
 
 TEST_F(ResultsTest, AReaderAheadMayAskWhileKeysAreAddedAndDropped) {
-  const std::jthread reader([finder = recorder_->page_finder()](const std::stop_token& stop) {
-    for (uint64_t key = 0; !stop.stop_requested(); ++key) {
-      for (const BundlePage& page : finder->pages_for({1, {7, key % 100}}))
-        EXPECT_EQ(page.bundle, 0);
-    }
-  });
+  const std::jthread reader(
+      [finder = recorder_->page_finder(), view = backend_->view()](const std::stop_token& stop) {
+        for (uint64_t key = 0; !stop.stop_requested(); ++key) {
+          for (const BundlePage& page : finder->pages_for(*view, {1, {7, key % 100}}))
+            EXPECT_EQ(page.bundle, 0);
+        }
+      });
   for (int life = 0; life < 3; ++life) {
     for (uint64_t key = 0; key < 5000; ++key) send(1, key, 0);
-    EXPECT_EQ(recorder_->page_finder()->pages_for({1, {7, 0}}).size(), 1);
+    EXPECT_EQ(recorder_->page_finder()->pages_for(*backend_->view(), {1, {7, 0}}).size(), 1);
     store_->drop_event(1);
     results_of(1).forget();
-    EXPECT_TRUE(recorder_->page_finder()->pages_for({1, {7, 0}}).empty());
+    EXPECT_TRUE(recorder_->page_finder()->pages_for(*backend_->view(), {1, {7, 0}}).empty());
   }
 }
 

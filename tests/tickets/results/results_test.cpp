@@ -321,7 +321,7 @@ class SaverTest : public testing::Test {
     CountingView before;
     before.below = backend_.view();
     batch_ = std::make_unique<state::Batch>();
-    saver_.save(period, before, *batch_);
+    saver_.save(period, format_, before, *batch_);
     backend_.commit(std::array<const state::Batch*, 1>{batch_.get()}, {});
     return before.gets + before.seeks;
   }
@@ -336,6 +336,7 @@ class SaverTest : public testing::Test {
   }
 
   const Caller caller_{1, {7, 1}};
+  uint8_t format_ = kLogFormat;
   state::MemoryBackend backend_;
   Saver saver_;
   Seen seen_;
@@ -360,13 +361,41 @@ TEST_F(SaverTest, GapsThatTheLastCheckpointLeftAloneAreReadBack) {
 TEST_F(SaverTest, AClientsPagesAreWrittenInKeyOrder) {
   constexpr state::Table kPagesTable = 130;
   const auto pages = state::Key::of_event(caller_.event, kPagesTable);
-  save({1, 2, 4, 127, 128, 129, 200});
-  std::vector<std::string_view> keys;
-  for (const auto* write = batch_->first(); write != nullptr; write = write->next) {
-    if (write->key().starts_with(text_of(pages.bytes()))) keys.push_back(write->key());
+  for (const uint8_t format : {5, 6}) {
+    format_ = format;
+    seen_ = {};
+    save({1, 2, 4, 127, 128, 129, 200});
+    std::vector<std::string_view> keys;
+    for (const auto* write = batch_->first(); write != nullptr; write = write->next) {
+      if (write->key().starts_with(text_of(pages.bytes()))) keys.push_back(write->key());
+    }
+    EXPECT_EQ(keys.size(), format < kSkipsFormat ? 5 : 2);
+    EXPECT_TRUE(std::ranges::is_sorted(keys));
   }
-  EXPECT_EQ(keys.size(), 5);
-  EXPECT_TRUE(std::ranges::is_sorted(keys));
+}
+
+TEST_F(SaverTest, APageThatFillsAGapHidesNoneOfThePageAroundIt) {
+  save({130, 133, 140, 141});
+  save({131, 135});
+  save({134});
+  const Seen saved = load_seen(*backend_.view(), caller_);
+  EXPECT_EQ(saved.highest(), 141);
+  std::vector<std::pair<uint64_t, size_t>> streaks;
+  backend_.view()->scan(state::Key::whole_event(1), {}, [&](ByteView suffix, ByteView value) {
+    for (const Streak& streak : streaks_in(suffix, value)) {
+      size_t count = 0;
+      for (PageReader page(streak.page); page.next();) ++count;
+      streaks.emplace_back(streak.first.counter, count);
+    }
+    return true;
+  });
+  EXPECT_EQ(streaks,
+            decltype(streaks)({{134, 1}, {131, 1}, {135, 1}, {130, 1}, {133, 1}, {140, 2}}));
+  for (uint64_t counter = 120; counter < 150; ++counter) {
+    EXPECT_EQ(load_outcome(*backend_.view(), caller_, counter).has_value(),
+              seen_.check(counter) == Seen::Verdict::kSeen)
+        << counter;
+  }
 }
 
 TEST(CallerFilter, KnowsAllThatItWasToldAndFewOthers) {

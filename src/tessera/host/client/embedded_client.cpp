@@ -160,7 +160,7 @@ struct EmbeddedClient::Parts {
   template <class Write>
   void name(Write& write) {
     if (write.id || counts_ids) return;
-    write.id = shared_ids.next(write.event);
+    write.id = shared_ids.next(write.event, net::now());
     write.id_is_new = true;
   }
 
@@ -225,7 +225,7 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
   const uint64_t draw = this_threads_burst.draw(now);
   bool harmless = fresh;
   if (fresh && kind != RequestKind::kRead) {
-    id = request.id ? *request.id : parts.ids.with_draw(request.event, draw);
+    id = request.id ? *request.id : parts.ids.with_draw(request.event, draw, now);
     harmless = parts.archived.contains(request.event);
   }
 

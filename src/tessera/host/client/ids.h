@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "tessera/base/prefetch.h"
+#include "tessera/host/os/random.h"
 #include "tessera/replication/wire/request.h"
 
 namespace tessera::client {
@@ -30,7 +31,7 @@ class Ids {
   explicit Ids(std::optional<Uid> given) : given_(given) {}
 
   void prefetch(uint64_t event) const { prefetch_key(events_, event); }
-  RequestId with_draw(uint64_t event, uint64_t drawn);
+  RequestId with_draw(uint64_t event, uint64_t drawn, Instant now);
   // An entry of this format has answered a call to the event. Returns whether that was news.
   bool on_answer(uint64_t event, uint8_t format);
 
@@ -38,17 +39,20 @@ class Ids {
   struct Event {
     uint64_t strand = 0;
     uint64_t count = 0;
+    Instant last_call;
+    Duration usual_gap = 1s;  // Between its calls.
     bool knows_strands = false;
   };
 
   std::optional<Uid> given_;
+  uint64_t keys_ = os::draw();  // It counts them from a random start.
   absl::flat_hash_map<uint64_t, Event> events_;
 };
 
 // The same for any threads. No poll ends their bursts, so each call has a draw of its own.
 class SharedIds {
  public:
-  RequestId next(uint64_t event);
+  RequestId next(uint64_t event, Instant now);
   void on_answer(uint64_t event, uint8_t format);
 
  private:

@@ -45,7 +45,7 @@ std::optional<CopyUpdate> CopyMark::advance(Event& event, CopyStage stage) {
   if (!loaded) update.gone = take_gone(event);
   std::vector<KeyRange>& ranges = update.ranges;
   if (stage == CopyStage::kBulk) {
-    ranges.push_back({{kJournalTable}, {}});
+    ranges.push_back(bulk_range());
   } else {
     if (!began_) ranges.push_back({{kLeapsTable}, {kLeapsTable + 1}});
     if (!event.bookmarks().empty()) ranges.push_back({{kBookmarksTable}, {kBookmarksTable + 1}});

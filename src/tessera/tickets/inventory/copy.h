@@ -49,10 +49,11 @@ class CopyMark {
 
   // The same for an event that has yet to be created, up to kMore.
   static CopyUpdate without_seats(CopyStage stage) {
-    return stage == CopyStage::kBulk ? CopyUpdate{.ranges = {{{kJournalTable}, {}}}} : CopyUpdate{};
+    return stage == CopyStage::kBulk ? CopyUpdate{.ranges = {bulk_range()}} : CopyUpdate{};
   }
 
  private:
+  static KeyRange bulk_range() { return {{kJournalTable}, {state::kFirstLocalTable}}; }
   std::vector<Bytes> take_gone(const Event& event);
 
   bool began_ = false;

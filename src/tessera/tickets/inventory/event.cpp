@@ -59,10 +59,14 @@ void Event::load(const state::View& view) {
   journal_.restore(reader);
   state_.read_image(reader);
   image_cursor_ = journal_.cursor();
-  journal_.replay(view, [&](UnixMs time, const record::Record& record) {
+  journal_.replay(view, replayer());
+}
+
+RecordVisitor Event::replayer() {
+  return [this](UnixMs time, const record::Record& record) {
     std::visit([&](const auto& change) { state_.apply(time, change); }, record);
     return true;
-  });
+  };
 }
 
 void Event::flush() {

@@ -29,6 +29,8 @@ class alignas(kCacheLineBytes) Event {
   ~Event();
   void create();
   void load(const state::View& view);
+  // Follows `load` at a start.
+  void load_tail() { journal_.replay_tail(replayer()); }
 
   [[nodiscard]] api::EventId id() const { return id_; }
   [[nodiscard]] const EventState& state() const { return state_; }
@@ -125,6 +127,7 @@ class alignas(kCacheLineBytes) Event {
     show_withheld(time, record.places, origin);
   }
   void flush();
+  void note() { journal_.note(); }
   // The store then has all of it, and a load has nothing to replay.
   void save_image();
 
@@ -154,6 +157,7 @@ class alignas(kCacheLineBytes) Event {
  private:
   void show_withheld(UnixMs time, const api::Places& freed, ChannelId origin);
   void tell_list(const api::Places& freed);
+  [[nodiscard]] RecordVisitor replayer();
   void consider_image();
   void begin_image();
   void finish_image();

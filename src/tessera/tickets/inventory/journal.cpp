@@ -52,6 +52,9 @@ void Journal::flush() {
   store_.put(pages_of(event_).add(cursor_), page_);
   page_ends_.push_back(cursor_);
   page_.clear();
+  if (std::exchange(noted_, 0) == 0) return;
+  store_.daybook().close(tail());
+  page_.shrink_to_fit();  // The event is a quiet one, and there may be very many.
 }
 
 std::vector<api::Cursor>::const_iterator Journal::first_kept_at(api::Cursor cursor) const {
@@ -80,6 +83,14 @@ void Journal::replay(const state::View& view, const RecordVisitor& visit) {
     page_ends_.push_back(cursor_);
     return true;
   });
+}
+
+void Journal::replay_tail(const RecordVisitor& visit) {
+  page_ = store_.daybook().take(tail());
+  noted_ = page_.size();
+  if (page_.empty()) return;
+  read_page(page_, cursor_,
+            [&](UnixMs time, const record::Record& record) { return visit(time_ = time, record); });
 }
 
 }  // namespace tessera::inventory

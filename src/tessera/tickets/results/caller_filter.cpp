@@ -7,8 +7,6 @@
 namespace tessera::results {
 namespace {
 
-// Sixteen bits each, for about one false hit in 800 from each full filter.
-constexpr size_t kCallersPerBlock = 16;
 constexpr size_t kFirstBlocks = 16;
 constexpr size_t kGrowth = 4;
 // 4 MiB, which the apply thread can clear in a few milliseconds.
@@ -23,22 +21,12 @@ uint64_t fingerprint_of(const Uid& client, bool free_form) {
       .value;
 }
 
-CallerFilter::Block CallerFilter::bits_of(uint64_t fingerprint) {
-  Block bits;
-  for (size_t i = 0; i < bits.words.size(); ++i) bits.words[i] = 1U << (fingerprint >> 5 * i & 31);
-  return bits;
-}
-
 bool CallerFilter::may_know(uint64_t fingerprint) const {
   if (empty()) return blind_;
-  const Block bits = bits_of(fingerprint);
+  const BloomBlock bits = BloomBlock::of(fingerprint);
   bool known = false;  // No early exit, so that the cache misses overlap.
-  for (const Filter& filter : filters_) {
-    const Block& block = filter[block_of(fingerprint, filter.size())];
-    uint32_t lacking = 0;
-    for (size_t i = 0; i < bits.words.size(); ++i) lacking |= bits.words[i] & ~block.words[i];
-    known |= lacking == 0;
-  }
+  for (const Filter& filter : filters_)
+    known |= filter[block_of(fingerprint, filter.size())].has(bits);
   return known;
 }
 
@@ -56,21 +44,19 @@ void CallerFilter::add(uint64_t fingerprint, Budget& budget) {
   if (room_ <= 0 && budget.bytes < budget.max_bytes) grow(budget);
   --room_;
   Filter& filter = filters_.back();
-  Block& block = filter[block_of(fingerprint, filter.size())];
-  const Block bits = bits_of(fingerprint);
-  for (size_t i = 0; i < bits.words.size(); ++i) block.words[i] |= bits.words[i];
+  filter[block_of(fingerprint, filter.size())].add(BloomBlock::of(fingerprint));
 }
 
 void CallerFilter::grow(Budget& budget) {
   const size_t blocks =
       empty() ? kFirstBlocks : std::min(kGrowth * filters_.back().size(), kMaxBlocks);
   filters_.emplace_back(blocks);
-  room_ = static_cast<int64_t>(blocks * kCallersPerBlock);
-  budget.bytes += blocks * sizeof(Block);
+  room_ = static_cast<int64_t>(blocks * BloomBlock::kFingerprints);
+  budget.bytes += blocks * sizeof(BloomBlock);
 }
 
 void CallerFilter::clear(Budget& budget) {
-  for (const Filter& filter : filters_) budget.bytes -= filter.size() * sizeof(Block);
+  for (const Filter& filter : filters_) budget.bytes -= filter.size() * sizeof(BloomBlock);
   *this = {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/tickets/results/bloom_block.h"
 #include "tessera/tickets/results/period.h"
 
 namespace tessera::results {
@@ -26,13 +27,8 @@ class CallerFilter {
   [[nodiscard]] bool empty() const { return filters_.empty(); }
 
  private:
-  // A fingerprint sets one bit in each word of one block, so a filter costs one cache miss.
-  struct alignas(32) Block {
-    std::array<uint32_t, 8> words{};
-  };
-  using Filter = std::vector<Block>;
+  using Filter = std::vector<BloomBlock>;
 
-  static Block bits_of(uint64_t fingerprint);
   void grow(Budget& budget);
 
   std::vector<Filter> filters_;

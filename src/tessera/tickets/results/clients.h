@@ -25,6 +25,11 @@ struct ClientLimits {
   size_t caller_filter_bytes = 256 * kMiB;
   // For the newest saved outcomes. Some ten million fit. With free-form keys they take twice this.
   size_t shelf_bytes = 256 * kMiB;
+  // In the indexes of bundles, which then take about 0.9 GiB. Older keys are in registers.
+  uint64_t max_indexed_keys = 200'000'000;
+  // For the registers' filters. Past 500 million keys they get crowded, and new keys cost reads.
+  size_t register_filter_bytes = 1024 * kMiB;
+  size_t bundles_alone = state::kEventsSavedAlone;
   // Outcomes that wait for a move to take them: some 300 MB, and ten seconds of a whole group.
   size_t max_trail = 4'000'000;
 };

@@ -23,10 +23,6 @@ constexpr uint64_t low_bits(uint64_t value, size_t count) {
   return value & ((uint64_t{1} << count) - 1);
 }
 constexpr size_t slot_of(uint64_t hash) { return hash >> 32 & 0xff; }
-constexpr uint32_t bundle_of(uint64_t entry) { return entry >> KeyIndex::kFingerprintBits; }
-constexpr uint64_t entry_of(uint64_t hash, uint64_t bundle) {
-  return low_bits(hash, KeyIndex::kFingerprintBits) | bundle << KeyIndex::kFingerprintBits;
-}
 
 // A string of bits has a spare word at its end, for these three.
 
@@ -67,15 +63,19 @@ KeyIndex::Words KeyIndex::Shard::gather() const {
   return words;
 }
 
-void KeyIndex::Shard::take_loose(std::vector<uint64_t>& entries) {
+void KeyIndex::Shard::list_loose(std::vector<uint64_t>& entries) const {
   entries.reserve(entries.size() + loose);
   for (size_t i = 0; i < loose; ++i)
     entries.push_back(uint64_t{loose_high[i]} << 32 | loose_low[i]);
+}
+
+void KeyIndex::Shard::take_loose(std::vector<uint64_t>& entries) {
+  list_loose(entries);
   loose = 0;
 }
 
 // The bits that choose the shard come out as zeros.
-void KeyIndex::Shard::take_packed(std::vector<uint64_t>& entries) {
+void KeyIndex::Shard::list_packed(std::vector<uint64_t>& entries) const {
   const Words words = gather();
   entries.reserve(entries.size() + starts.back());
   for (uint64_t slot = 0; slot < kSlots; ++slot) {
@@ -85,6 +85,10 @@ void KeyIndex::Shard::take_packed(std::vector<uint64_t>& entries) {
           entry_of(slot << 32 | low_bits(kept, kept_bits()) << depth, kept >> kept_bits()));
     }
   }
+}
+
+void KeyIndex::Shard::take_packed(std::vector<uint64_t>& entries) {
+  list_packed(entries);
   starts = {};
 }
 
@@ -170,8 +174,21 @@ void KeyIndex::add(uint64_t hash, uint64_t bundle) {
   if (++size_ > shards_.size() * kKeysPerShard) split();
 }
 
-absl::InlinedVector<uint32_t, 2> KeyIndex::find(uint64_t hash) const {
-  absl::InlinedVector<uint32_t, 2> bundles;
+std::vector<uint64_t> KeyIndex::list(uint64_t part) const {
+  std::vector<uint64_t> entries;
+  for (size_t place = part; place < shards_.size(); place += size_t{1} << part_bits()) {
+    const size_t first = entries.size();
+    shards_[place]->list_loose(entries);
+    shards_[place]->list_packed(entries);
+    for (uint64_t& entry : std::span(entries).subspan(first)) entry |= place;
+  }
+  std::ranges::copy_if(excess_, std::back_inserter(entries),
+                       [&](uint64_t entry) { return low_bits(entry, part_bits()) == part; });
+  return entries;
+}
+
+KeyIndex::Found KeyIndex::find(uint64_t hash) const {
+  Found bundles;
   const auto consider = [&](uint64_t entry) {
     if (entry_of(entry ^ hash, 0) == 0) bundles.push_back(bundle_of(entry));
   };

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <bit>
 #include <memory>
 
 #include "tessera/base/bytes.h"
@@ -23,6 +24,14 @@ class KeyIndex {
   static constexpr int kFingerprintBits = 40;
   // It knows a bundle's number only modulo this.
   static constexpr uint64_t kBundles = uint64_t{1} << (64 - kFingerprintBits);
+
+  using Found = absl::InlinedVector<uint32_t, 2>;
+
+  // An entry is a fingerprint, and above it a bundle's number.
+  static constexpr uint64_t entry_of(uint64_t hash, uint64_t bundle) {
+    return (hash & ((uint64_t{1} << kFingerprintBits) - 1)) | bundle << kFingerprintBits;
+  }
+  static constexpr uint32_t bundle_of(uint64_t entry) { return entry >> kFingerprintBits; }
 
   // Fills an empty index several times as quickly as `add`.
   class Loader {
@@ -48,8 +57,13 @@ class KeyIndex {
 
   // A hash's fingerprint is its lowest bits.
   void add(uint64_t hash, uint64_t bundle);
-  [[nodiscard]] absl::InlinedVector<uint32_t, 2> find(uint64_t hash) const;
+  [[nodiscard]] Found find(uint64_t hash) const;
 
+  // The entries whose lowest part_bits() bits are those of `part`. They are a few thousand.
+  [[nodiscard]] std::vector<uint64_t> list(uint64_t part) const;
+  [[nodiscard]] uint8_t part_bits() const { return std::bit_width(shards_.size()) - 1; }
+
+  [[nodiscard]] uint64_t size() const { return size_; }
   [[nodiscard]] size_t bytes() const;
 
  private:
@@ -63,7 +77,6 @@ class KeyIndex {
   using Block = std::array<uint64_t, kBlockWords + 1>;
   using Words = absl::InlinedVector<uint64_t, 16 * kBlockWords + 1>;
 
-  // An entry is a fingerprint, and above it a bundle's number.
   // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): what every call reads comes first.
   struct alignas(kCacheLineBytes) Shard {
     uint8_t depth = 0;  // How many bits of a fingerprint choose this shard.
@@ -78,6 +91,8 @@ class KeyIndex {
     [[nodiscard]] size_t width() const { return kept_bits() + bundle_bits; }
     [[nodiscard]] const uint8_t* byte_with(size_t bit) const;
     [[nodiscard]] Words gather() const;
+    void list_loose(std::vector<uint64_t>& entries) const;
+    void list_packed(std::vector<uint64_t>& entries) const;
     void take_loose(std::vector<uint64_t>& entries);
     void take_packed(std::vector<uint64_t>& entries);
     void pack(std::span<const uint64_t> entries);

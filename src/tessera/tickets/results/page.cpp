@@ -4,6 +4,11 @@
 #include "tessera/tickets/state/error.h"
 
 namespace tessera::results {
+namespace {
+
+constexpr std::array<uint8_t, 2> kSkip{0x80, 0};
+
+}  // namespace
 
 [[gnu::flatten]] void PageWriter::add(const Outcome& outcome) {
   // Signed, because a higher counter may have been ordered first.
@@ -12,6 +17,8 @@ namespace tessera::results {
                      outcome.result);
   last_ = outcome.stamp;
 }
+
+void PageWriter::skip(uint64_t counters) { Writer(bytes_).put(kSkip, counters); }
 
 void PageWriter::clear() {
   bytes_.clear();
@@ -23,11 +30,15 @@ std::optional<Outcome> PageReader::next() {
   int64_t position_change = 0;
   int64_t time_change = 0;
   Outcome outcome;
-  Reader reader(rest_);
-  if (!reader.get(position_change, time_change, outcome.content, outcome.result)) {
+  const bool skips = rest_.size() > 1 && rest_[0] == kSkip[0] && rest_[1] == kSkip[1];
+  uint64_t skipped = 0;
+  Reader reader(rest_.subspan(skips ? kSkip.size() : 0));
+  if ((skips && !reader.get(skipped)) ||
+      !reader.get(position_change, time_change, outcome.content, outcome.result)) {
     throw state::Damaged("a page of results is malformed");
   }
   rest_ = reader.rest();
+  counter_ += 1 + skipped;
   last_.position += static_cast<uint64_t>(position_change);
   last_.time += static_cast<uint64_t>(time_change);
   outcome.stamp = last_;

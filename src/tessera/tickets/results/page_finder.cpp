@@ -13,7 +13,7 @@ void PageFinder::set(uint64_t event, const std::shared_ptr<const Bundles>& bundl
   }
 }
 
-std::vector<BundlePage> PageFinder::pages_for(const Caller& key) const {
+std::vector<BundlePage> PageFinder::pages_for(const state::View& view, const Caller& key) const {
   std::shared_ptr<const Bundles> bundles;
   {
     const std::lock_guard lock(mutex_);
@@ -21,11 +21,11 @@ std::vector<BundlePage> PageFinder::pages_for(const Caller& key) const {
     if (found != events_.end()) bundles = found->second.lock();
   }
   if (!bundles) return {};
-  return bundles->pages_for_another_thread(key.event, hasher_.hash_of(key.client));
+  return bundles->pages_for(key.event, hasher_.hash_of(key.client), view);
 }
 
 bool PageFinder::read_ahead(const state::View& view, const Caller& key) const {
-  for (const BundlePage& name : pages_for(key)) {
+  for (const BundlePage& name : pages_for(view, key)) {
     const std::array id{name.event, name.bundle, name.page};
     if (const std::lock_guard lock(mutex_); !being_read_.insert(id).second) return true;
     const absl::Cleanup done = [&] {

@@ -17,7 +17,7 @@ class PageFinder {
 
   // Null takes the event's out.
   void set(uint64_t event, const std::shared_ptr<const Bundles>& bundles);
-  [[nodiscard]] std::vector<BundlePage> pages_for(const Caller& key) const;
+  [[nodiscard]] std::vector<BundlePage> pages_for(const state::View& view, const Caller& key) const;
   // Reads the key's page into the store's cache, unless another thread is doing so: a burst of
   // retries shares few pages. False means that no saved bundle has the key.
   [[nodiscard]] bool read_ahead(const state::View& view, const Caller& key) const;

@@ -91,10 +91,11 @@ std::function<void(state::Batch&)> Recorder::freeze() {
   frozen_digest_ = digest_;
   Shelves::Turn turn = shelves_.turn(forgotten_);
   return [saver = saver_, rolls = rolls_, frozen, before = std::move(before), digest = digest_,
-          forgotten = std::exchange(forgotten_, {}),
-          shelves = std::move(turn)](state::Batch& batch) mutable {
+          forgotten = std::exchange(forgotten_, {}), save_registers = keys_.freeze(),
+          format = format_, shelves = std::move(turn)](state::Batch& batch) mutable {
     shelves.old.clear();
-    saver->save(*frozen, *before, batch);
+    saver->save(*frozen, format, *before, batch);
+    save_registers(batch);
     rolls->save(*frozen, forgotten, batch);
     save_digest(digest, batch);
     shelve(batch, *shelves.empty);

@@ -4,6 +4,7 @@
 
 #include "tessera/tickets/results/clients.h"
 #include "tessera/tickets/results/content.h"
+#include "tessera/tickets/results/keys.h"
 #include "tessera/tickets/results/page_finder.h"
 #include "tessera/tickets/results/roll.h"
 #include "tessera/tickets/results/saved.h"
@@ -34,6 +35,8 @@ class Recorder {
   // Covers every outcome ever kept, in order.
   [[nodiscard]] Checksum digest() const { return digest_; }
   [[nodiscard]] size_t resident_clients() const { return resident_clients_; }
+  // As Registrar::bytes.
+  [[nodiscard]] size_t key_bytes() { return keys_.registrar().bytes(); }
 
  private:
   friend class Results;
@@ -56,8 +59,10 @@ class Recorder {
   ContentKey content_key_;
   ShortContents short_contents_;
   std::shared_ptr<PageFinder> page_finder_ = std::make_shared<PageFinder>(content_key_);
-  KeyIndex::Lookahead key_lookahead_;
+  Bundles::Lookahead key_lookahead_;
   ClientLimits limits_;
+  Keys keys_{store_.daybook(), content_key_, limits_.bundles_alone,
+             Registrar(limits_.max_indexed_keys, limits_.register_filter_bytes)};
   uint8_t format_ = 0;
   size_t resident_clients_ = 0;
   uint64_t client_moves_ = 0;  // Rises whenever a Client's address may have changed.

@@ -47,6 +47,8 @@ bool send(const Outcome& outcome, AnswerSink& sink) {
 
 void Results::set_callers(Callers callers) {
   if (callers_.bundles || callers.bundles) recorder_->page_finder_->set(event_, callers.bundles);
+  if (callers_.bundles) recorder_->keys_.registrar().release(event_);
+  if (callers.bundles) recorder_->keys_.registrar().enrol(event_, callers.bundles);
   callers_ = std::move(callers);
   ++recorder_->client_moves_;
 }
@@ -60,7 +62,8 @@ void Results::reload() {
 }
 
 bool Results::unload() {
-  if (recorder_->freezes_ < saved_by_) return false;
+  if (recorder_->freezes_ < saved_by_ || recorder_->keys_.registrar().is_at_work_on(event_))
+    return false;
   recorder_->resident_clients_ -= callers_.clients.size();
   callers_.filter.clear(recorder_->filter_budget_);
   set_callers({});
@@ -75,7 +78,10 @@ std::vector<Results> Results::load(Recorder& recorder, std::span<const uint64_t>
   std::vector<Results> all;
   for (auto& [event, callers] : loaded) {
     recorder.resident_clients_ += callers.clients.size();
-    all.emplace_back(recorder, event).set_callers(std::move(callers));
+    Results& results = all.emplace_back(recorder, event);
+    results.set_callers(std::move(callers));
+    if (Bytes tail = recorder.store_.daybook().take({event, state::Tail::kKeys}); !tail.empty())
+      results.bundles().resume_tail(std::move(tail), recorder.content_key_);
   }
   return all;
 }
@@ -87,7 +93,7 @@ void Results::foresee(const Request& request, Claim& claim) {
   recorder_->begin_content(request, claim.content);
   if (claim.counter != 0) return prefetch_key(callers_.clients, claim.caller);
   claim.key_hash = recorder_->content_key_.hash_of(claim.caller);
-  if (callers_.bundles) recorder_->key_lookahead_.add(callers_.bundles->index(), claim.key_hash);
+  if (callers_.bundles) recorder_->key_lookahead_.add(*callers_.bundles, claim.key_hash);
   recorder_->periods_[recorder_->open_]->prefetch_chain(claim.key_hash);
   if (callers_.has_key_rows) [[unlikely]]
     callers_.filter.prefetch(fingerprint_of(claim.caller, /*free_form=*/true));
@@ -113,7 +119,7 @@ bool Results::confirm(Claim& claim) {
     return false;
   if (claim.counter == 0) {
     return !callers_.has_key_rows &&
-           (!callers_.bundles || callers_.bundles->index().find(claim.key_hash).empty());
+           (!callers_.bundles || !callers_.bundles->may_have(claim.key_hash));
   }
   if (claim.client == nullptr || claim.client_moves != recorder_->client_moves_ ||
       claim.client->gaps_unread) [[unlikely]] {
@@ -207,8 +213,11 @@ void Results::keep_adopted(const Caller& caller, Client* client, uint64_t counte
 
 void Results::keep_key(const Caller& key, uint64_t hash, const Outcome& outcome) {
   Period& period = *recorder_->periods_[recorder_->open_];
-  if (recorder_->format_ > key_rows::kLastFormat) [[likely]]
-    return bundles().add(key, hash, outcome, period);
+  if (recorder_->format_ > key_rows::kLastFormat) [[likely]] {
+    bundles();
+    return recorder_->keys_.add(callers_.bundles, key, hash, outcome, keys_may_wait_ && !trail_,
+                                period);
+  }
   callers_.has_key_rows = true;
   may_be_known(key, /*free_form=*/true);
   period.add_key(key, hash, outcome, Period::kAsRows);
@@ -222,14 +231,22 @@ Bundles& Results::bundles() {
   return *callers_.bundles;
 }
 
+void Results::fold_keys() {
+  if (callers_.bundles)
+    recorder_->keys_.fold(*callers_.bundles, event_, *recorder_->periods_[recorder_->open_]);
+}
+
 void Results::forget() {
   saved_by_ = 0;
+  keys_may_wait_ = false;
+  recorder_->keys_.registrar().release(event_);
   unload();
   recorder_->forget(event_);
   stop_trail();
 }
 
 Trail Results::start_trail(std::shared_ptr<const state::View> view) {
+  fold_keys();
   trail_ = std::make_unique<Trail>(recorder_->store_.pool());
   Trail trail(recorder_->store_.pool());
   recorder_->periods_[recorder_->open_]->settle();
@@ -252,8 +269,10 @@ std::optional<Trail> Results::take_trail() {
 void Results::note_copied(ByteView suffix, ByteView value) {
   recorder_->rewritten_[recorder_->open_].insert(event_);
   enrol_copied(event_, suffix, value, recorder_->store_, callers_, recorder_->filter_budget_);
-  if (suffix.front() == kBundleSizes || suffix.front() == kBundlePages)
+  if (suffix.front() == kBundleSizes || suffix.front() == kBundlePages) {
     bundles().note_copied(suffix, value, recorder_->content_key_);
+    recorder_->keys_.registrar().count(event_, callers_.bundles);
+  }
 }
 
 void Results::adopt(const Streak& streak) {
@@ -326,11 +345,14 @@ std::optional<SavedOutcome> Results::find_key(const Caller& key) {
 }
 
 std::optional<SavedOutcome> Results::find_in_bundles(const Caller& key, uint64_t hash) {
-  for (const BundlePage& name : callers_.bundles->pages_for(event_, hash)) {
+  if (!callers_.bundles->may_have(hash)) return std::nullopt;
+  if (const auto waiting = callers_.bundles->find_in_tail(key.client)) return own(waiting);
+  const std::shared_ptr<const state::View> view = recorder_->saved_view(event_);
+  for (const BundlePage& name : callers_.bundles->pages_for(event_, hash, *view)) {
     const bool is_old = callers_.bundles->is_old(name);
     if (auto found = is_old ? std::nullopt : recorder_->find_unsaved(key, hash)) return found;
     std::optional<ByteView> page = recorder_->shelves_.find(name);
-    const auto stored = page ? std::nullopt : recorder_->saved_view(event_)->get(name.key());
+    const auto stored = page ? std::nullopt : view->get(name.key());
     if (stored) page = *stored;
     if (!page && is_old) throw state::Damaged("a page of results is missing");
     if (const auto found = page ? find_in_bundle_page(*page, key.client) : std::nullopt)

@@ -49,6 +49,11 @@ class Results {
 
   // Whether a free-form key has an outcome. It may wait for the disk.
   [[nodiscard]] bool has_key(Uid key) { return find_key({event_, key}).has_value(); }
+  // From now until `forget`, its new keys may wait in a tail. Only for an event that is on sale
+  // here, since every start must load it.
+  void let_keys_wait() { keys_may_wait_ = true; }
+  // Ends that tail, if there is one.
+  void fold_keys();
   // Lets go of them all, when the store has just dropped the event.
   void forget();
 
@@ -102,6 +107,7 @@ class Results {
   uint64_t event_;
   // The recorder's count of freezes at which the store has all its outcomes.
   uint64_t saved_by_ = 0;
+  bool keys_may_wait_ = false;
   std::unique_ptr<Trail> trail_;
   Callers callers_;
 };

@@ -28,23 +28,26 @@ std::optional<T> load(const state::View& view, const Key& key) {
   return decode_saved<T>(*bytes);
 }
 
-// Visits a page's counters and outcomes, until told to stop.
+// Visits a page's counters and outcomes, until told to stop. Returns whether to go on.
 template <class Visit>
-void walk(ByteView page, uint64_t first, Visit visit) {
-  PageReader reader(page);
-  for (uint64_t at = first; const auto outcome = reader.next(); ++at) {
-    if (!visit(at, *outcome)) return;
+bool walk(ByteView page, uint64_t first, Visit visit) {
+  for (PageReader reader(page, first); const auto outcome = reader.next();) {
+    if (!visit(reader.counter(), *outcome)) return false;
   }
+  return true;
 }
 
-// Walks the last page that starts at or below `counter`.
+// Walks the last page that starts at or below `counter`. That may only fill a gap in an earlier
+// page, so it goes on with those that start at or after the same multiple of kPageCounters.
 template <class Visit>
-void walk_page(const state::View& view, const Caller& caller, uint64_t counter, Visit visit) {
+void walk_pages(const state::View& view, const Caller& caller, uint64_t counter, Visit visit) {
   const Key prefix = key_of(kPages, caller);
   const Key start = Key(prefix).add(~counter);
+  std::optional<uint64_t> lowest;
   view.scan(prefix, start.bytes().subspan(prefix.bytes().size()), [&](auto suffix, auto page) {
-    walk(page, ~state::number_in(suffix), visit);
-    return false;
+    const uint64_t first = ~state::number_in(suffix);
+    if (!lowest) lowest = std::max<uint64_t>(first - first % kPageCounters, 1);
+    return first >= *lowest && walk(page, first, visit) && first > *lowest;
   });
 }
 
@@ -53,42 +56,47 @@ bool changes_gaps(const Period::Series& series) {
          series.records.back().counter - series.highest_before != series.records.size();
 }
 
-// Consecutive counters of one caller, with no multiple of kPageCounters after the first.
+// Counters of one caller, with no multiple of kPageCounters after the first and up to the last.
 struct Stretch {
   const Caller* caller;
-  uint64_t first;
   size_t records;
 };
 
 // From the highest counter down, which is the order of the keys.
-void cut(const Period::Series& series, std::vector<Stretch>& stretches,
-         std::vector<const Period::Record*>& records) {
+void cut(const Period::Series& series, bool may_skip, std::vector<Stretch>& stretches,
+         std::vector<Period::Filed>& records) {
   const std::span<const Period::Filed> filed = series.records;
   size_t end = filed.size();
   for (size_t at = end; at-- > 0;) {
     const uint64_t counter = filed[at].counter;
-    if (at > 0 && filed[at - 1].counter + 1 == counter && counter % kPageCounters != 0) continue;
-    stretches.push_back({&series.caller, counter, end - at});
-    for (const Period::Filed& next : filed.subspan(at, end - at)) records.push_back(next.record);
+    if (at > 0 && (may_skip || filed[at - 1].counter + 1 == counter) &&
+        filed[at - 1].counter / kPageCounters == counter / kPageCounters) {
+      continue;
+    }
+    stretches.push_back({&series.caller, end - at});
+    records.insert(records.end(), &filed[at], filed.data() + end);
     end = at;
   }
 }
 
 // `records` has those of each stretch in turn.
-void save_pages(std::span<const Stretch> stretches, std::span<const Period::Record* const> records,
+void save_pages(std::span<const Stretch> stretches, std::span<const Period::Filed> records,
                 state::Batch& batch) {
   // Far enough ahead to hide a cache miss: a series is scattered over the period.
   constexpr size_t kRecordsAhead = 24;
   PageWriter page;
   size_t at = 0;
   for (const Stretch& stretch : stretches) {
-    for (const size_t begin = at, end = at + stretch.records; at < end;) {
-      const uint64_t first = stretch.first + (at - begin);
-      for (page.clear(); at < end && page.bytes().size() < kPageBytes; ++at) {
-        const Period::Record* later = records[std::min(at + kRecordsAhead, records.size() - 1)];
+    for (const size_t end = at + stretch.records; at < end;) {
+      const uint64_t first = records[at].counter;
+      page.clear();
+      for (uint64_t next = first; at < end && page.bytes().size() < kPageBytes; ++at) {
+        const auto* later = records[std::min(at + kRecordsAhead, records.size() - 1)].record;
         prefetch(later);
         prefetch(reinterpret_cast<const char*>(later) + kCacheLineBytes - 8);  // Its result.
-        page.add(records[at]->outcome());
+        if (records[at].counter != next) page.skip(records[at].counter - next);
+        next = records[at].counter + 1;
+        page.add(records[at].record->outcome());
       }
       batch.put(key_of(kPages, *stretch.caller).add(~first), page.bytes());
     }
@@ -146,7 +154,8 @@ Gaps Saver::gaps_before(const Period::Series& series, const state::View& before)
   return load_gaps(before, series.caller);
 }
 
-void Saver::save_series(const Period& period, const state::View& before, state::Batch& batch) {
+void Saver::save_series(const Period& period, uint8_t format, const state::View& before,
+                        state::Batch& batch) {
   SortedSeries sorted;
   sorted.reserve(period.series_count());
   for (size_t i = 0; i < period.series_count(); ++i) {
@@ -164,7 +173,7 @@ void Saver::save_series(const Period& period, const state::View& before, state::
   for (size_t at = 0; at < sorted.size(); ++at) {
     prefetch_after(sorted, at);
     const auto& [caller, series] = sorted[at];
-    cut(*series, stretches, records_);
+    cut(*series, format >= kSkipsFormat, stretches, records_);
     const bool newcomer = series->highest_before == 0;
     if (newcomer) newcomers.add(caller, *series->records.front().record);
     if (!newcomer && !changes_gaps(*series)) continue;
@@ -179,8 +188,9 @@ void Saver::save_series(const Period& period, const state::View& before, state::
   newcomers.flush();
 }
 
-void Saver::save(const Period& period, const state::View& before, state::Batch& batch) {
-  save_series(period, before, batch);
+void Saver::save(const Period& period, uint8_t format, const state::View& before,
+                 state::Batch& batch) {
+  save_series(period, format, before, batch);
   bundles_.save(period, batch);
   key_rows::save(period, batch);
 }
@@ -233,7 +243,7 @@ std::optional<SavedOutcome> load_outcome(const state::View& view, const Caller& 
     if (!page) break;
     walk(*page, guess, look);
   }
-  if (!found) walk_page(view, caller, counter, look);
+  if (!found) walk_pages(view, caller, counter, look);
   return found;
 }
 
@@ -275,7 +285,18 @@ std::vector<Streak> streaks_in(ByteView suffix, ByteView value) {
   const ByteView name = suffix.subspan(1);
   std::vector<Streak> streaks;
   if (table == kPages) {
-    streaks.push_back({{uid_in(name), ~state::number_in(name, sizeof(Uid))}, copy_of(value)});
+    PageWriter page;
+    uint64_t next = 0;
+    walk(value, ~state::number_in(name, sizeof(Uid)), [&](uint64_t at, const Outcome& outcome) {
+      if (std::exchange(next, at + 1) != at) {  // A streak skips nothing.
+        streaks.push_back({{uid_in(name), at}});
+        page.clear();
+      }
+      const size_t before = page.bytes().size();
+      page.add(outcome);
+      append(streaks.back().page, page.bytes().subspan(before));
+      return true;
+    });
   } else if (table == kKeyRows) {
     streaks.push_back({{uid_in(name), 0}, copy_of(value)});
   } else if (table == kBundlePages) {
@@ -289,8 +310,8 @@ Seen load_seen(const state::View& view, const Caller& caller) {
   auto gaps = load<Gaps>(view, key_of(kClients, caller));
   if (!gaps) return {};
   uint64_t highest = 0;
-  walk_page(view, caller, UINT64_MAX, [&](uint64_t at, const Outcome& /*outcome*/) {
-    highest = at;
+  walk_pages(view, caller, UINT64_MAX, [&](uint64_t at, const Outcome& /*outcome*/) {
+    highest = std::max(highest, at);
     return true;
   });
   if (highest == 0) throw state::Damaged("a client's results are missing");
@@ -306,7 +327,10 @@ void load_callers(const state::View& view, std::span<const uint64_t> events, For
   for (const uint64_t event : events) loaded.try_emplace(event);
   std::mutex budget_mutex;
   for_each_stretch(for_each, events.size(), [&](size_t begin, size_t end) {
-    const auto ordered = view.in_key_order({{kClients, kClients}, {kKeyRows, kBundleLists}});
+    const auto ordered = view.in_key_order({{kClients, kClients},
+                                            {kKeyRows, kBundleSizes},
+                                            {kBundleLists, kBundleLists},
+                                            {kRegisters, kRegisterFilters}});
     for (const uint64_t event : events.subspan(begin, end - begin)) {
       Callers& callers = loaded.at(event);
       ordered->scan(Key::of_event(event, kClients), {}, [&](ByteView name, ByteView /*gaps*/) {

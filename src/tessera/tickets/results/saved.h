@@ -40,18 +40,19 @@ class Newcomers {
 class Saver {
  public:
   // `before` holds all earlier periods.
-  void save(const Period& period, const state::View& before, state::Batch& batch);
+  void save(const Period& period, uint8_t format, const state::View& before, state::Batch& batch);
 
  private:
   using EncodedGaps = absl::flat_hash_map<Caller, Bytes>;
 
-  void save_series(const Period& period, const state::View& before, state::Batch& batch);
+  void save_series(const Period& period, uint8_t format, const state::View& before,
+                   state::Batch& batch);
   [[nodiscard]] Gaps gaps_before(const Period::Series& series, const state::View& before) const;
 
   // The gaps that the last checkpoint wrote. Past capacity, shed requests change every client's,
   // and reading each back from a busy disk would hold up the checkpoint until the log is full.
   EncodedGaps last_written_;
-  std::vector<const Period::Record*> records_;  // Kept for its memory.
+  std::vector<Period::Filed> records_;  // Kept for its memory.
   BundleSaver bundles_;
 };
 

@@ -51,10 +51,10 @@ std::optional<Outcome> Shelf::find(const Caller& caller, uint64_t counter) const
       *std::partition_point(&pages_[found->second.begin], pages_.data() + found->second.end,
                             [&](const Page& at) { return at.first > counter; });
   tessera::prefetch(page.bytes.data(), std::min(page.bytes.size(), kKiB));
-  PageReader reader(page.bytes);
+  PageReader reader(page.bytes, page.first);
   std::optional<Outcome> outcome = reader.next();
-  for (uint64_t at = page.first; outcome && at != counter; ++at) outcome = reader.next();
-  return outcome;
+  while (outcome && reader.counter() < counter) outcome = reader.next();
+  return reader.counter() == counter ? outcome : std::nullopt;
 }
 
 std::optional<ByteView> Shelf::find(const BundlePage& name) const {

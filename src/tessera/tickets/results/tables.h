@@ -29,6 +29,12 @@ constexpr state::Table kBundleLists = 136;
 constexpr state::Table kBundlePages = 137;
 // Global: a count of checkpoints -> a roll.
 constexpr state::Table kRolls = 140;
+// Register -> its Header. An event's registers count from 0.
+constexpr state::Table kRegisters = state::kFirstLocalTable;
+// Register, part -> blocks of its filter.
+constexpr state::Table kRegisterFilters = kRegisters + 1;
+// Register, page -> entries of its index, of eight bytes each.
+constexpr state::Table kRegisterPages = kRegisters + 2;
 
 inline state::Key key_of(state::Table table, const Caller& caller) {
   return state::Key::of_event(caller.event, table).add(caller.client.high).add(caller.client.low);

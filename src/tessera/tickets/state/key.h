@@ -21,6 +21,9 @@ struct TableRange {
 // A key is one number. A backend can then write each value once, and spend no key of its own on it.
 constexpr Table kBulkTable = 6;
 
+// From here on, an event's tables are caches of one replica's. A move leaves them behind.
+constexpr Table kFirstLocalTable = 224;
+
 // A key, or a prefix of keys. Keys sort by event, then table, then by their parts in turn.
 //
 //   Key::of_event(event, kOrders).add(order_number)

@@ -15,29 +15,34 @@ void RecentBulk::put(uint64_t event, uint64_t number, ByteView value,
   bytes_ += bytes;
   std::deque<Value>& values = events_[event];
   if (!values.empty() && number <= values.back().number) values.clear();
-  values.push_back({number, value.data(), static_cast<uint32_t>(value.size()),
-                    static_cast<uint32_t>(oldest_batch_ + batches_.size() - 1)});
+  const auto batch = static_cast<uint32_t>(oldest_batch_ + batches_.size() - 1);
+  values.push_back({number, value.data(), static_cast<uint32_t>(value.size()), batch});
+  puts_.emplace_back(event, batch);
   // The one before the newest stays too, or a checkpoint in a rush would leave nothing.
-  while (bytes_ > budget_ && batches_.size() > 2) let_oldest_go();
+  for (; bytes_ > budget_ && batches_.size() > 2; ++oldest_batch_) {
+    bytes_ -= batches_.front().bytes;
+    batches_.pop_front();
+  }
+  unlist_one();
+  unlist_one();
 }
 
-void RecentBulk::let_oldest_go() {
-  absl::erase_if(events_, [&](auto& event) {
-    std::deque<Value>& values = event.second;
-    const auto is_oldest = [&](const Value& value) { return value.batch == oldest_batch_; };
-    values.erase(values.begin(), std::partition_point(values.begin(), values.end(), is_oldest));
-    return values.empty();
-  });
-  bytes_ -= batches_.front().bytes;
-  batches_.pop_front();
-  ++oldest_batch_;
+void RecentBulk::unlist_one() {
+  if (!is_gone(puts_.front().second)) return;
+  const auto found = events_.find(puts_.front().first);
+  puts_.pop_front();
+  if (found == events_.end()) return;
+  std::deque<Value>& values = found->second;
+  if (is_gone(values.front().batch)) values.pop_front();
+  if (values.empty()) events_.erase(found);
 }
 
 RecentBulk::Value* RecentBulk::find(uint64_t event, uint64_t number) {
   const auto found = events_.find(event);
   if (found == events_.end()) return nullptr;
   const auto value = std::ranges::lower_bound(found->second, number, {}, &Value::number);
-  return value != found->second.end() && value->number == number ? &*value : nullptr;
+  if (value == found->second.end() || value->number != number) return nullptr;
+  return is_gone(value->batch) ? nullptr : &*value;
 }
 
 void RecentBulk::erase(uint64_t event, uint64_t number) {

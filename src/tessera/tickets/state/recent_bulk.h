@@ -38,10 +38,17 @@ class RecentBulk {
   };
 
   Value* find(uint64_t event, uint64_t number);
-  void let_oldest_go();
+  // Whether its batch has been let go.
+  [[nodiscard]] bool is_gone(uint32_t batch) const {
+    return batch - oldest_batch_ >= batches_.size();
+  }
+  void unlist_one();
 
   size_t budget_;
   absl::flat_hash_map<uint64_t, std::deque<Value>> events_;  // By ascending number.
+  // The event and the batch of each put, oldest first. Going through all the events when a batch is
+  // let go would hold up apply, so each put unlists the values of two old ones instead.
+  std::deque<std::pair<uint64_t, uint32_t>> puts_;
   std::deque<Held> batches_;
   uint32_t oldest_batch_ = 0;
   size_t bytes_ = 0;

@@ -4,6 +4,7 @@
 
 #include "tessera/base/check.h"
 #include "tessera/tickets/state/backend.h"
+#include "tessera/tickets/state/daybook.h"
 #include "tessera/tickets/state/overlay.h"
 #include "tessera/tickets/state/recent_bulk.h"
 
@@ -11,6 +12,7 @@ namespace tessera::state {
 
 struct Store::Parts {
   std::shared_ptr<Backend> backend;
+  Daybook daybook;
   std::shared_ptr<ChunkPool> pool = std::make_shared<ChunkPool>();
   // A `finish` may keep its memory. With one pool, apply would then get the slow first touches.
   std::shared_ptr<ChunkPool> jobs_pool = std::make_shared<ChunkPool>();
@@ -50,7 +52,8 @@ struct Store::Parts {
   }
 };
 
-Store::Store(std::shared_ptr<Backend> backend) : parts_(new Parts{std::move(backend)}) {}
+Store::Store(std::shared_ptr<Backend> backend)
+    : parts_(new Parts{std::move(backend), Daybook(*this)}) {}
 
 Store::~Store() = default;
 
@@ -73,6 +76,7 @@ void Store::shred(const Key& key) {
 void Store::drop_event(uint64_t event) {
   parts_->writable().drop_event(event);
   parts_->recent.drop_event(event);
+  for (const Tail::Kind kind : {Tail::kJournal, Tail::kKeys}) parts_->daybook.close({event, kind});
   ++parts_->shreddings;
 }
 
@@ -95,10 +99,13 @@ const std::shared_ptr<const View>& Store::durable_view() {
   return parts_->durable;
 }
 
+Daybook& Store::daybook() { return parts_->daybook; }
+
 const std::shared_ptr<ChunkPool>& Store::pool() const { return parts_->pool; }
 
 CheckpointJob Store::freeze(Bytes meta, std::function<void(Batch&)> finish) {
   Parts& parts = *parts_;
+  parts.daybook.save();
   parts.frozen = view();
   TESSERA_CHECK(!parts.committed);
   parts.committed = std::make_shared<std::atomic<bool>>(false);

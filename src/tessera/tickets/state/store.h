@@ -17,6 +17,7 @@ namespace tessera::state {
 
 class Backend;
 class Batch;
+class Daybook;
 
 // Gets the part of a key that follows the scan's prefix, and the value. Both last for the call.
 // Returns whether to go on.
@@ -83,6 +84,8 @@ class Store {
   // are ordered after the batch's own, and are readable only after the job.
   [[nodiscard]] CheckpointJob freeze(Bytes meta, std::function<void(Batch&)> finish = {});
 
+  // Checkpoints save it, and drop_event closes the event's tails.
+  [[nodiscard]] Daybook& daybook();
   // For others whose memory turns over at checkpoints.
   [[nodiscard]] const std::shared_ptr<ChunkPool>& pool() const;
 

@@ -34,6 +34,7 @@ inventory::Event& Turn::create(std::shared_ptr<const inventory::Layout> layout) 
   show_.set_seats(
       std::make_unique<inventory::Event>(show_.lane_->store, show_.id(), std::move(layout)));
   show_.seats_->create();
+  show_.results_.let_keys_wait();
   tenant_.link(show_);
   show_.save_presence(Presence::kLive);
   return *show_.seats_;
@@ -72,6 +73,7 @@ void Show::wake(Waking waking) {
   dormant_ = false;
   if (!seats_) return lane_->store.erase(presence_key(id()));
   save_presence(Presence::kLive);
+  results_.let_keys_wait();
   seats_->move_holds(was, ages_from, now);
   if (now < ages_from) seats_->move_holds(ages_from, now, now);
   while (seats_->expire_one(now)) {

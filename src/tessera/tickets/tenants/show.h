@@ -82,7 +82,10 @@ class Show {
     if (!alarm_) {
       if (const std::optional<UnixMs> next = seats_->next_expiry(now)) set_alarm(*next);
     }
-    if (!unsaved_ && !seats_->journal().flushed()) enlist(unsaved_, lane_->unsaved);
+    if (unsaved_ || seats_->journal().saved()) return;
+    const bool many =
+        lane_->unsaved.size() >= state::kEventsSavedAlone && lane_->format >= state::kDaybookFormat;
+    many || seats_->journal().has_tail() ? seats_->note() : enlist(unsaved_, lane_->unsaved);
   }
   void enlist(bool& listed, std::vector<api::EventId>& list) const {
     if (!listed) list.push_back(id());

@@ -6,6 +6,7 @@ using api::EventId;
 
 Tenants::Tenants(state::Store& store, GroupId group, ByteView secret, ForEach for_each)
     : lane_(store, group, secret) {
+  store.daybook().load();
   load_seats(for_each);
   store.view()->scan(state::Key::global(kResidencesTable), {}, [&](ByteView id, ByteView value) {
     std::optional<Residence> record = decode<Residence>(value);
@@ -25,6 +26,7 @@ void Tenants::load_results(ForEach for_each) {
   for (results::Results& loaded : results::Results::load(lane_.recorder, events, for_each)) {
     Show& show = show_of(loaded.event());
     show.results_ = std::move(loaded);
+    if (show.seats_ && !show.dormant_) show.results_.let_keys_wait();
   }
 }
 
@@ -46,8 +48,10 @@ void Tenants::load_seats(ForEach for_each) {
   for_each_stretch(for_each, live.size(), [&](size_t begin, size_t end) {
     const auto ordered =
         saved->in_key_order({{kManifestTable, kJournalTable}, {kLeapsTable, kBookmarksTable}});
-    for (Show* show : std::span(live).subspan(begin, end - begin))
+    for (Show* show : std::span(live).subspan(begin, end - begin)) {
       show->seats_ = Show::load_seats(lane_.store, *lane_.layouts, *ordered, show->id());
+      show->seats_->load_tail();
+    }
   });
   for (Show* show : live) {
     lane_.events += api::is_date(show->id()) ? 0 : 1;

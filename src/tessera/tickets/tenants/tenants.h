@@ -88,8 +88,9 @@ class Tenants {
   void sweep(UnixMs now);
   [[nodiscard]] size_t resident_clients() const { return lane_.recorder.resident_clients(); }
 
-  // Puts whatever the store still lacks of the seats: one small page for each event changed since
-  // the last call. Returns the `finish` for a Store::freeze that follows at once.
+  // Puts whatever the store still lacks of the seats: a small page for each of the events that
+  // changed first since the last call. Returns the `finish` for a Store::freeze that follows at
+  // once.
   [[nodiscard]] std::function<void(state::Batch&)> save();
 
   // For a group that has no event left: the refusals of writes to those that were never created.

@@ -153,6 +153,10 @@ std::function<void(state::Batch&)> Tenants::save() {
 void Tenants::sweep(UnixMs now) {
   lane_.foresight.begin({});  // Its tenants may go.
   lane_.recorder.begin_entry(now);
+  lane_.store.daybook().fold_overdue([&](state::Tail tail) {
+    Show& show = show_of(tail.event);
+    tail.kind == state::Tail::kKeys ? show.results_.fold_keys() : show.seats_->flush();
+  });
   for (size_t passed = 0; passed < kClientsPerStep && !sweeping_.empty(); sweeping_.pop_back()) {
     const api::EventId id = sweeping_.back();
     Show* const found = find_show(id);
