@@ -188,11 +188,11 @@ Channel::~Channel() = default;
 
 void Channel::submit(Call&& call, Instant now) {
   parts_->next_deadline = std::min(parts_->next_deadline, call.deadline);
-  parts_->backlog.push({std::move(call)}, now);
+  stir().backlog.push({std::move(call)}, now);
 }
 
 void Channel::on_datagram(const Datagram& datagram, Instant now) {
-  Parts& parts = *parts_;
+  Parts& parts = stir();
   wire::ToClient message;
   Reader reader(datagram.message);
   const bool reply = datagram.key == KeyKind::kSaleReply || datagram.key == KeyKind::kOperatorReply;
@@ -218,8 +218,9 @@ void Channel::on_datagram(const Datagram& datagram, Instant now) {
   }
 }
 
-Instant Channel::poll(Instant now) {
+Instant Channel::take_turn(Instant now) {
   Parts& parts = *parts_;
+  due_ = kNever;  // A callback may submit.
   parts.route.update(now);
   if (now >= parts.next_deadline) parts.end_due(now, Ending::kTimedOut);
   parts.flights.chase(now);
@@ -231,28 +232,30 @@ Instant Channel::poll(Instant now) {
   Instant next = parts.send_bodies(now);
   parts.left_waiting = parts.backlog.size() > 0;
   next = std::min(next, parts.backlog.next_shed(limit, now));
-  if (parts.flights.empty() && parts.backlog.size() == 0) return next;
-  return std::min({next, parts.flights.next_chase(now), parts.next_deadline});
+  if (!parts.flights.empty() || parts.backlog.size() > 0)
+    next = std::min({next, parts.flights.next_chase(now), parts.next_deadline});
+  due_ = std::min(due_, next);
+  return next;
 }
 
 void Channel::expire(const std::function<bool(uint64_t scope)>& chosen) {
   const auto hasten = [&](OpenCall& call) {
     if (call.open() && chosen(call.scope)) parts_->next_deadline = call.deadline = {};
   };
-  parts_->backlog.for_each(hasten);
+  stir().backlog.for_each(hasten);
   parts_->flights.for_each(hasten);
 }
 
-void Channel::close() { parts_->end_due(kNever, Ending::kClosed); }
+void Channel::close() { stir().end_due(kNever, Ending::kClosed); }
 
 bool Channel::needs_new_run() const { return parts_->flights.needs_new_run(); }
 
 void Channel::start_new_run(Run run) {
-  parts_->route.set_run(run);
+  stir().route.set_run(run);
   parts_->flights.start_again();
 }
 
-void Channel::forget_members() { parts_->route.forget_members(); }
+void Channel::forget_members() { stir().route.forget_members(); }
 
 const Traffic& Channel::traffic() const { return parts_->traffic; }
 

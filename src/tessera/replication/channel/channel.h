@@ -27,7 +27,8 @@ class Channel {
   void submit(Call&& call, Instant now);
   void on_datagram(const Datagram& datagram, Instant now);
   // Sends what is due. Returns when to poll again if nothing happens, or kNever when idle.
-  Instant poll(Instant now);
+  // A client of many groups polls them all in each turn, so this costs nothing until then.
+  Instant poll(Instant now) { return now < due_ ? due_ : take_turn(now); }
   // Has the next poll end the calls in these scopes with kTimedOut.
   void expire(const std::function<bool(uint64_t scope)>& chosen);
   // Ends every open call with kClosed.
@@ -44,7 +45,16 @@ class Channel {
 
  private:
   struct Parts;
+
+  Instant take_turn(Instant now);
+  // For whatever may give the next poll something to do.
+  Parts& stir() {
+    due_ = Instant::min();
+    return *parts_;
+  }
+
   std::unique_ptr<Parts> parts_;
+  Instant due_ = Instant::min();
 };
 
 }  // namespace tessera::channel
