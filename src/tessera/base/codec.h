@@ -178,7 +178,7 @@ class Writer {
 
   template <class T>
   uint8_t* put_one(uint8_t* at, const codec::Alternative<T>& held) {
-    if constexpr (codec::Extended<T>) {
+    if constexpr (codec::Extended<T> && !codec::Growable<T>) {
       const size_t fields = fields_in_use(held.value);
       const auto added = static_cast<uint8_t>(fields - T::kFirstFields);
       at = put_one(at, static_cast<uint8_t>(held.tag | (added > 0 ? codec::kExtendedTag : 0)));
@@ -333,7 +333,7 @@ class Reader {
 
   template <class T>
   void get_held(T& value, bool extended) {
-    if constexpr (codec::Extended<T>) {
+    if constexpr (codec::Extended<T> && !codec::Growable<T>) {
       uint8_t added = 0;
       if (extended) get_integer(added);
       const size_t fields = T::kFirstFields + added;

@@ -53,6 +53,8 @@ class Clients {
   [[nodiscard]] const History& history() const { return history_; }
   // Calls under way, and writes that wait to be tried again.
   [[nodiscard]] size_t open() const { return open_; }
+  // No call is open, and none waits for settle_given_up.
+  [[nodiscard]] bool settled() const { return open_ == 0 && given_up_.empty(); }
   // Over the clients now running.
   [[nodiscard]] channel::Traffic traffic() const;
 

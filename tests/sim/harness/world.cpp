@@ -243,7 +243,7 @@ void World::settle() {
   clients_.set_load({});
   heal();
   clients_.settle_given_up();
-  run_until("the end of all calls", kSettleLimit, [this] { return clients_.open() == 0; });
+  run_until("the end of all calls", kSettleLimit, [this] { return clients_.settled(); });
   const Instant limit = now() + kSettleLimit;
   while (!converged() && now() < limit) run_for(10ms);
   run_until("the replicas' agreement", 0us, [this] { return converged(); });

@@ -14,11 +14,10 @@ Scout::Scout(Atlas& atlas, Gazetteer& gazetteer, Endpoint& endpoint, KeyKind rol
 
 void Scout::ask(GroupId group, std::span<const std::string> names) {
   wire::MembersAsk question;
-  question.known.emplace();
   // Even a group that has never moved names itself, for a machine whose cluster file lacks it.
   if (own_) question.own = Whereabouts{.group = *own_};
   for (Whereabouts& heard : gazetteer_.all()) {
-    question.known->push_back(heard.version());
+    question.known.push_back(heard.version());
     if (heard.group == own_) question.own = std::move(heard);
   }
   const Bytes message = encode(wire::ToReplica(std::move(question)));
@@ -86,9 +85,8 @@ std::vector<Bytes> answers_to_scout(const Datagram& datagram, ReplicaId from,
   std::vector<Bytes> answers;
   const auto message = decode<wire::ToReplica>(datagram.message);
   const auto* ask = message ? std::get_if<wire::MembersAsk>(&*message) : nullptr;
-  if (ask == nullptr || !ask->known) return answers;
-  for (Whereabouts& heard : gazetteer.all()) {
-    if (!heard.is_news_to(*ask->known)) continue;
+  if (ask == nullptr) return answers;
+  for (Whereabouts& heard : ask->news_among(gazetteer.all())) {
     answers.push_back(encode(wire::ToClient{{from}, datagram.run, std::move(heard)}));
   }
   return answers;

@@ -130,6 +130,7 @@ void Life::serve(bool may_strand) {
   auto& [data, control, stop, mail] = inputs;
   Instant stop_by = kNever;
   Instant publish_at{};
+  Instant published{};
   for (;;) {
     const Instant due = turn(data.revents != 0 || data.events == 0, control.revents != 0,
                              (data.revents & POLLERR) != 0);
@@ -139,9 +140,12 @@ void Life::serve(bool may_strand) {
       machine_.report_failure();
       if (machine_.found_damage()) replica_.check_state();
       if (may_strand && stop_by == kNever && replica_.stranded()) throw Stranded();
-      publish_status();
+      if (!replica_.rests() || now >= published + 3 * kStatusPeriod) {
+        publish_status();
+        operator_handler_.tidy(now);
+        published = now;
+      }
       yield_to_later_generation(host_);
-      operator_handler_.tidy(now);
       if (operator_handler_.is_over(now)) return;
       follow_keys();
       link_.follow(host_.whereabouts.binding());
@@ -152,7 +156,10 @@ void Life::serve(bool may_strand) {
     const bool bodies_wait = link_.has_deep_buffer() && !bodies_left_ && replica_.bodies_can_wait();
     data.events = bodies_wait ? 0 : POLLIN;
     const Instant read_by = bodies_wait ? now + kLongestBodyWait : kNever;
-    mailbox_.wait(inputs, std::min({due, read_by, publish_at, stop_by}));
+    // While it rests little changes, so that upkeep waits for a turn that comes anyway.
+    moving_.set_resting(replica_.rests());
+    mailbox_.wait(inputs,
+                  std::min({due, read_by, replica_.rests() ? kNever : publish_at, stop_by}));
     if (stop.revents != 0) {
       spdlog::info("told to stop: passing on leadership and reply duty");
       stop.fd = -1;

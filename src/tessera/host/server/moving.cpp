@@ -61,9 +61,8 @@ class HostPorts final : public moves::MoverPorts {
     });
   }
   std::optional<std::vector<std::string>> names_of(GroupId group) override {
-    const std::vector<config::Group> groups = host_.whereabouts.groups();
-    if (group >= groups.size()) return std::nullopt;
-    return groups[group].retired ? std::vector<std::string>() : groups[group].names;
+    std::optional<config::Group> found = host_.whereabouts.group(group);
+    return found ? std::optional(std::move(found->names)) : std::nullopt;
   }
   void learn(const api::GroupNames& names) override { client().learn(names); }
   void warn(const std::string& sentence) override { spdlog::warn("{}", sentence); }
@@ -136,7 +135,7 @@ void Moving::run_mover(const std::stop_token& stop) {
   for (;;) {
     mailbox_.run_tasks();
     if (leading_ != leads || stop.stop_requested()) return;
-    const Instant due = mover.poll(net::now());
+    const Instant due = mover.poll(net::now(), resting_);
     const moves::Agenda& agenda = mover.agenda();
     if (leads && agenda.has_taken_over)
       takeover.poll(ports.client(), host_.options.group, host_.whereabouts.groups(), net::now());

@@ -22,6 +22,12 @@ class Moving {
 
   // On the replica's thread. It does not block. Once it is false, the mover begins no move.
   void set_leading(bool leading);
+  // The same. While the group rests its state stands still, so the mover seldom looks at it.
+  void set_resting(bool resting) {
+    if (resting == resting_) return;
+    resting_ = resting;
+    if (!resting) mailbox_.post([] {});
+  }
   // For good. It does not block.
   void stop();
 
@@ -37,6 +43,7 @@ class Moving {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::atomic<bool> leading_ = false;
+  std::atomic<bool> resting_ = false;
   std::jthread mover_;
   std::jthread balancer_;
 };

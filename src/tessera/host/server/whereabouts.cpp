@@ -45,7 +45,6 @@ void Whereabouts::watch(const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any never;
-  scout_.speak_for(options_.group);
   while (!never.wait_for(lock, stop, kWatchPeriod, [&] { return stop.stop_requested(); })) {
     atlas_.refresh();
     if (keys_.refresh()) spdlog::info("it has taken its changed key files");
@@ -60,7 +59,7 @@ void Whereabouts::note_group(GroupId group) {
 }
 
 size_t Whereabouts::groups_known() const {
-  const size_t listed = groups().size();
+  const size_t listed = atlas_.group_count();
   const std::lock_guard lock(mutex_);
   return std::max(listed, size_t{highest_caller_} + 1);
 }
@@ -74,6 +73,7 @@ void Whereabouts::learn(const tessera::Whereabouts& told) {
 
 void Whereabouts::publish(const CheckpointMeta& history, bool led) {
   led_ = led;
+  if (history.format < kWhereaboutsFormat) return;
   learn({options_.group, history.lineage.generation, history.membership});
 }
 
@@ -83,6 +83,8 @@ void Whereabouts::gossip() {
   const auto told = std::exchange(told_, {});
   lock.unlock();
   for (const auto& [group, heard] : told) gazetteer_->learn(heard);
+  if (told.contains(options_.group) || gazetteer_->of(options_.group))
+    scout_.speak_for(options_.group);
   endpoint_.set_keys(keys_.keys());
   endpoint_.receive(1, [this](GroupId /*group*/, const Datagram& reply) { scout_.hear(reply); });
   scout_.raise_generations();
@@ -182,11 +184,18 @@ std::string Whereabouts::name_of(ReplicaId id) {
 }
 
 std::vector<config::Group> Whereabouts::groups() const {
-  std::vector<config::Group> groups = atlas_.cluster().groups;
-  for (size_t id = 0; id < groups.size(); ++id) {
-    if (id != options_.group) groups[id].names = gazetteer_->names_given(id, groups[id].names);
-  }
+  std::vector<config::Group> groups;
+  while (std::optional<config::Group> next = group(groups.size()))
+    groups.push_back(std::move(*next));
   return groups;
+}
+
+std::optional<config::Group> Whereabouts::group(GroupId id) const {
+  if (id >= atlas_.group_count()) return std::nullopt;
+  config::Group found = atlas_.group(id);
+  if (found.retired) found.names.clear();
+  if (id != options_.group) found.names = gazetteer_->names_given(id, std::move(found.names));
+  return found;
 }
 
 std::vector<Address> Whereabouts::addresses() {

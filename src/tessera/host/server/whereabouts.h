@@ -47,6 +47,8 @@ class Whereabouts final : public Directory {
   std::vector<std::string> unresolved(const Membership& membership);
   // As the cluster file has them, or as other groups have moved since.
   [[nodiscard]] std::vector<config::Group> groups() const;
+  // One of those, if the file has it.
+  [[nodiscard]] std::optional<config::Group> group(GroupId id) const;
   [[nodiscard]] std::string file_problem() const { return atlas_.file_problem(); }
   [[nodiscard]] config::Keys keys() const { return keys_.keys(); }
   [[nodiscard]] std::string key_problem() const { return keys_.problem(); }

@@ -57,7 +57,10 @@ void Leader::tell_time() {
   const std::optional<UnixMs> now = time();
   if (!now) return;
   const UnixMs due = std::max(*now, parts_.log.last_time() + kTellTimeMs);
-  if (context.due(context.now + std::chrono::milliseconds(due - *now))) propose({});
+  if (!context.due(context.now + std::chrono::milliseconds(due - *now))) return;
+  // A group that rests wakes for this one entry.
+  context.busy_until = std::max(context.busy_until, context.now);
+  if (parts_.roster.quorum_awake()) propose({});
 }
 
 void Leader::follow_clocks_back() {
@@ -224,6 +227,7 @@ bool Leader::hand_over(ReplicaId to) {
     return false;
   }
   heir_ = to;
+  parts_.context.stir();
   hand_over_began_ = parts_.context.now;
   hand_over_ends_ = hand_over_began_ + commit_time() + heirs_time(commit_time());
   return true;

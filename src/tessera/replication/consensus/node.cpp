@@ -74,7 +74,17 @@ Instant Node::election_due() const {
   const bool early = context.leader != kNoReplica && gave_way_ == kNever &&
                      patience() < context.settings.election_timeout;
   const Instant due = early ? leader_heard_ + turn_after(patience()) : kNever;
-  return std::max(std::min(due, election_due_), disks_due_);
+  // The timer stands still during a rest, so no turn is needed before the leader's next status.
+  const Instant missed = parts_.roster.leader_excused() + context.settings.heartbeat;
+  return std::max({std::min(due, election_due_), disks_due_, missed});
+}
+
+void Node::excuse_leader() {
+  const peers::Context& context = parts_.context;
+  const Instant excused = std::min(parts_.roster.leader_excused(), context.now);
+  if (excused <= leader_heard_) return;
+  leader_heard_ = excused;
+  election_due_ = std::max(election_due_, excused + turn_after(context.settings.election_timeout));
 }
 
 void Node::restart_timer() {
@@ -89,6 +99,7 @@ void Node::restart_timer() {
 }
 
 void Node::observe_term(Term term) {
+  excuse_leader();
   if (term <= parts_.context.term) return;
   const bool was_leader = leader() != nullptr;
   set_vote(term, kNoReplica);
@@ -334,6 +345,7 @@ void Node::on_synced(WriteId write, Duration mark_wait) {
 
 void Node::poll_election() {
   peers::Context& context = parts_.context;
+  excuse_leader();
   // The voters sync while this vote does. A disk that is stuck on earlier writes, or trails the
   // quorum's, would only waste their votes.
   const RaftLog& log = parts_.log;

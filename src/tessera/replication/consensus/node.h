@@ -77,6 +77,8 @@ class Node {
   [[nodiscard]] Duration turn_after(Duration timeout) const;
   [[nodiscard]] Instant election_due() const;
   void restart_timer();
+  // A leader that rests sends no heartbeats, and counts as heard until its excuse ends.
+  void excuse_leader();
   void ask_for_votes(bool trial);
   void give_way(ReplicaId rival, const wire::VoteAsk& ask);
   void stand(const char* reason);

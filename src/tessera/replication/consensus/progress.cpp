@@ -122,6 +122,7 @@ void Streams::poll() {
   for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
     if (id == parts_.context.id) continue;
     while (streams_[id].next <= limit(id)) send_entries(id);
+    if (parts_.context.activity == Activity::kResting) continue;
     // A follower learns of a lost append from the next one. After the last, a heartbeat tells it.
     const Stream& stream = streams_[id];
     const Instant tail_due = stream.anchor + 1 < stream.next ? stream.tail_due : kNever;

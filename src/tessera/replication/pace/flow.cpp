@@ -44,6 +44,7 @@ void Flow::review(Duration elapsed, bool full, bool at_capacity) {
   // With room for all that clients offer, a lower rate is only a lower load.
   const Duration oldest = unfinished_.empty() ? 0us : context_.now - unfinished_.front().ordered;
   if (!full) arrears_ = std::min(arrears_, std::max(oldest, elapsed));
+  if (context_.activity == Activity::kResting) arrears_ = 0us;  // Its turns are far apart.
   // A group that has lost capacity soon gets used to that, and one that is only upset does not.
   const Duration span = full && !at_capacity ? 4 * kMemory : kMemory;
   usual_ += (finished / seconds - usual_) * weight_of(elapsed, span);

@@ -98,8 +98,10 @@ void Queue::find_pressure(Duration elapsed) {
     if (!roster_.alive(id)) continue;
     const wire::Status& status = roster_[id].status;
     const Duration wait(status.intake_wait_us);
-    worst_.front() = std::max(worst_.front(), wait);
     if (Duration(status.delay_us.value_or(0)) > kJitter) stops_until_[id] = context_.now + kMemory;
+    // While it is stopped again, its last word of a queue would pass for one that stands.
+    if (context_.now >= stops_until_[id] || roster_.heard_within(id, elapsed))
+      worst_.front() = std::max(worst_.front(), wait);
     const double sudden = std::max(sudden_[id] * fade, std::min(pressure_of(wait), 2.0));
     sudden_[id] = context_.now < stops_until_[id] ? 0 : sudden;
     pressure_ = std::max(pressure_, sudden_[id]);

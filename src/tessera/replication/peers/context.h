@@ -7,6 +7,7 @@
 #include "tessera/replication/ports/counters.h"
 #include "tessera/replication/ports/observer.h"
 #include "tessera/replication/ports/settings.h"
+#include "tessera/replication/wire/activity.h"
 #include "tessera/replication/wire/limits.h"
 #include "tessera/replication/wire/membership.h"
 #include "tessera/replication/wire/request.h"
@@ -65,6 +66,8 @@ struct Context {
   ReplicaId guests_place = kNoReplica;
   bool tutored = false;
   PullWindow pulls;
+  Activity activity = Activity::kBusy;  // Written by the status sender alone.
+  Instant busy_until = now;             // Whoever needs the group awake raises it.
 
   [[nodiscard]] ReplicaId size() const { return static_cast<ReplicaId>(membership.size()); }
   // The roster's slot after those of the places. slots() counts it while it is in use.
@@ -77,6 +80,9 @@ struct Context {
   [[nodiscard]] bool votes() const { return membership.votes(id, incarnation); }
   [[nodiscard]] ReplicaSet everyone() const { return first_replicas(size()); }
   [[nodiscard]] ReplicaSet others() const { return everyone() & ~only(id); }
+
+  // Something has happened, and more may follow. A pause in a sale should not put a group to rest.
+  void stir() { busy_until = now + 1s; }
 
   // Whether `time` has come. If not, a turn is booked for it.
   bool due(Instant time) {

@@ -87,6 +87,42 @@ bool Roster::others_heard() const {
 
 bool Roster::quorum_alive() const { return context_.membership.is_quorum(all_alive()); }
 
+bool Roster::quorum_awake() const {
+  ReplicaSet all = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (awake(id)) all |= only(id);
+  }
+  return context_.membership.is_quorum(all);
+}
+
+void Roster::end_excuses() {
+  for (Peer& peer : peers_) peer.excused = std::min(peer.excused, context_.now);
+}
+
+// A peer that has been gone for a while is in nobody's way.
+Activity Roster::rest_allowed() const {
+  Activity most = Activity::kResting;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const Peer& peer = peers_[id];
+    if (id == context_.id || !arrived_lately(id)) continue;
+    // A far peer could not be woken before its silence passed for a failure.
+    const bool far = paths_.distance(id) >= context_.settings.heartbeat;
+    if (far || peer.refused || contains(failing_, id)) return Activity::kBusy;
+    if (peer.status.activity == Activity::kBusy || peer.status.last != context_.commit)
+      most = Activity::kIdle;
+  }
+  return most;
+}
+
+Duration Roster::own_queue() const {
+  Duration queue = paths_.own_queue();
+  for (const Peer& peer : peers_) {
+    if (peer.excused > context_.now - context_.settings.heartbeat - queue)
+      queue = std::max<Duration>(context_.now - context_.settings.heartbeat - peer.excused, 0us);
+  }
+  return queue;
+}
+
 bool Roster::electable(ReplicaId id) const {
   size_t voters = 0;
   for (ReplicaId other = 0; other < context_.size(); ++other) {
@@ -119,7 +155,7 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   if (run != peer.run) {
     std::shift_right(next.earlier_runs.begin(), next.earlier_runs.end(), 1);
     next.earlier_runs.front() = {peer.run, peer.status.serial};
-    next.heard = Instant::min();
+    next.heard = next.excused = Instant::min();
   }
   next.arrived = context_.now;
   next.refused = false;
@@ -148,6 +184,12 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     // A replica that was paused has had no turn in which to miss its leader.
     const bool was_silent = !heard_within(header.from, context_.settings.election_timeout);
     if (was_silent && header.from == context_.leader) commit_on_return_.reset();
+    const bool rests =
+        running && status.activity == Activity::kResting && context_.activity != Activity::kBusy;
+    next.excused = rests ? context_.now + rest_gap() : std::min(next.excused, context_.now);
+    // The others hear this too, and wake.
+    if (status.activity == Activity::kBusy && peer.status.activity != Activity::kBusy)
+      end_excuses();
   }
   const bool new_key = status.sale_key != peer.status.sale_key ||
                        status.second_sale_key != peer.status.second_sale_key;
@@ -235,6 +277,7 @@ void Roster::poll() {
     if (!heard_within(id, silence) || lag(id) > context_.settings.election_timeout || !votes(id)) {
       failing_ |= only(id);
     }
+    if (peer.excused > context_.now - silence) context_.wake_at(peer.excused + silence + 1us);
     if (peer.status.dispute.in_doubt) in_doubt_ |= only(id);
     // After a pause it knows of its queue before it can tell a flood.
     const bool takes_bodies = peer.status.open && peer.status.queue_ms * 1ms <= Paths::kLongQueue;
@@ -334,7 +377,7 @@ Clocks Roster::clocks() const {
     const UnixMs late = explained ? most_late : std::min(most_late, queued);
     clocks.add(std::clamp(own.value_or(clock), clock, clock + late),
                id == context_.id ? own : reckoned,
-               id == context_.id ? time_is_borrowed_ : peer.status.borrowed, alive(id));
+               id == context_.id ? time_is_borrowed_ : peer.status.borrowed, awake(id));
   }
   return clocks;
 }

@@ -14,6 +14,8 @@ struct Peer {
   // serves only to answer it.
   Instant heard = Instant::min();
   Instant followed = Instant::min();  // When it last said that this replica leads.
+  // It has said that it rests, so its silence counts only from here. That may be in the future.
+  Instant excused = Instant::min();
   Run run;
   // The runs before this one, newest first, with the last serial heard from each.
   std::array<std::pair<Run, uint64_t>, 3> earlier_runs;
@@ -83,8 +85,9 @@ class Roster {
   [[nodiscard]] bool moved_back(ReplicaId id) const {
     return votes(id) && context_.membership.members[id].has_left(peers_[id].header.name);
   }
+  // A peer that rests counts as heard for as long as it is excused.
   [[nodiscard]] bool heard_within(ReplicaId id, Duration time) const {
-    return peers_[id].heard >= context_.now - time;
+    return std::max(peers_[id].heard, peers_[id].excused) >= context_.now - time;
   }
   // It has missed no more than two heartbeats.
   [[nodiscard]] bool alive(ReplicaId id) const {
@@ -94,9 +97,20 @@ class Roster {
   [[nodiscard]] Duration word_lasts() const {
     return std::max<Duration>(1s, 4 * context_.settings.heartbeat);
   }
-  [[nodiscard]] bool heard_lately(ReplicaId id) const { return heard_within(id, word_lasts()); }
+  [[nodiscard]] bool heard_lately(ReplicaId id) const {
+    return peers_[id].heard >= context_.now - word_lasts();
+  }
+  // Between the statuses of a replica that rests. If one is lost, the last still stands while its
+  // sender is woken.
+  [[nodiscard]] Duration rest_gap() const { return word_lasts() / 2; }
+  // From now on, the silence of those that rest counts.
+  void end_excuses();
+  // The most rest that its peers allow this replica.
+  [[nodiscard]] Activity rest_allowed() const;
   [[nodiscard]] ReplicaSet all_alive() const;
   [[nodiscard]] bool quorum_alive() const;
+  // The same without excuses. An entry needs that, since its time comes from their clocks.
+  [[nodiscard]] bool quorum_awake() const;
   // Whether any peer's last heartbeat, or the one before, has got through to here.
   [[nodiscard]] bool others_heard() const;
   // Whether it and a quorum of voters hear each other, as far as is known here.
@@ -113,7 +127,9 @@ class Roster {
   // Whether it votes, and has said within `time` that this replica leads. A later word to the
   // contrary does not count: one heartbeat held up behind a burst is enough to cause it.
   [[nodiscard]] bool follows(ReplicaId id, Duration time) const {
-    return votes(id) && peers_[id].followed >= context_.now - time;
+    const Peer& peer = peers_[id];
+    const Instant excused = peer.status.leader == context_.id ? peer.excused : Instant::min();
+    return votes(id) && std::max(peer.followed, excused) >= context_.now - time;
   }
   // Whether it has just been heard, and said that it leads or had yet to begin this term.
   [[nodiscard]] bool may_lead(ReplicaId id) const;
@@ -135,6 +151,8 @@ class Roster {
   // The voters that are alive, keep up, and can take duties.
   [[nodiscard]] ReplicaSet healthy() const { return healthy_; }
   [[nodiscard]] const Paths& paths() const { return paths_; }
+  // How long ago a status should have come here, from any peer.
+  [[nodiscard]] Duration own_queue() const;
   void on_body(Duration waited) { paths_.on_body(waited); }
   // The usual round trip to the peers that are worth asking, with the wait in this replica's
   // socket.
@@ -144,7 +162,11 @@ class Roster {
   // The newest grant that anyone has reported, or that this replica has issued.
   [[nodiscard]] const wire::IssuedGrant& grant() const { return grant_; }
   [[nodiscard]] bool grant_is_live() const {
-    return grant_.under_way && granted_ >= context_.now - 3 * context_.settings.heartbeat;
+    return grant_.under_way &&
+           std::max(granted_, leader_excused()) >= context_.now - 3 * context_.settings.heartbeat;
+  }
+  [[nodiscard]] Instant leader_excused() const {
+    return context_.leader == kNoReplica ? Instant::min() : peers_[context_.leader].excused;
   }
   // `age` is how long it has queued on its way here.
   void take(const wire::IssuedGrant& grant, Duration age = {});
@@ -189,9 +211,14 @@ class Roster {
     return arrived_lately(id) ? peer.status.sent_us + (context_.now - peer.arrived).count() : 0;
   }
   [[nodiscard]] bool arrived_within(ReplicaId id, Duration time) const {
-    return peers_[id].arrived >= context_.now - time;
+    return std::max(peers_[id].arrived, peers_[id].excused) >= context_.now - time;
   }
-  [[nodiscard]] bool arrived_lately(ReplicaId id) const { return arrived_within(id, word_lasts()); }
+  [[nodiscard]] bool arrived_lately(ReplicaId id) const {
+    return peers_[id].arrived >= context_.now - word_lasts();
+  }
+  [[nodiscard]] bool awake(ReplicaId id) const {
+    return peers_[id].heard >= context_.now - 3 * context_.settings.heartbeat;
+  }
   [[nodiscard]] bool is_timely(ReplicaId id) const;
   [[nodiscard]] bool replaced(const Peer& peer) const;
   // Whether it comes from a run or a machine that has lost the place's name to the one last heard.

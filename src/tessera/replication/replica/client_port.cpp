@@ -9,6 +9,8 @@ bool ClientPort::on_datagram(const Datagram& datagram) {
   Reader reader(datagram.message);
   if (!reader.get(message)) return false;
   const wire::Origin origin{datagram.from, datagram.key == KeyKind::kOperator};
+  // Gateways and other groups ask for the members all the time.
+  if (!std::holds_alternative<wire::MembersAsk>(message)) context.stir();
   if (const auto* piece = std::get_if<wire::BodyPiece>(&message)) {
     return on_piece(datagram.run, origin, *piece, reader.rest());
   }
@@ -31,9 +33,8 @@ bool ClientPort::on_datagram(const Datagram& datagram) {
 void ClientPort::on_members_ask(Run run, const wire::Origin& origin, const wire::MembersAsk& ask) {
   post.to_client(origin, run, applier.membership());
   if (ask.own && origin.from_operator) roster.directory().learn(*ask.own);
-  if (!ask.known) return;
-  for (Whereabouts& heard : roster.directory().whereabouts()) {
-    if (heard.is_news_to(*ask.known)) post.to_client(origin, run, std::move(heard));
+  for (Whereabouts& heard : ask.news_among(roster.directory().whereabouts())) {
+    post.to_client(origin, run, std::move(heard));
   }
 }
 

@@ -97,6 +97,7 @@ struct Replica::Parts {
   }
 
   void on_named(const consensus::EntryPtr& entry) {
+    if (!entry->bodies.empty()) context.stir();
     keeping.on_named(entry);
     for (const bodies::BodyPtr& body : entry->held) intake.on_named(body);
   }
@@ -205,7 +206,7 @@ bool Replica::Parts::handle(const From& from, wire::Status& status) {
   const auto wanted = std::exchange(status.wanted, {});
   const auto offers = std::exchange(status.offers, {});
   const bool newest = roster.hear(from, from.run, status, from.source);
-  if (newest) agreement.compare_state(from.from, status);
+  newest ? agreement.compare_state(from.from, status) : context.stir();
   if (!newest && from.name != roster[from.from].header.name &&
       status.members_since > context.membership.since) {
     node.on_unheard(from);
@@ -331,6 +332,11 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   // To a replica that holds a format, one that may not hold it is down, and the other way round.
   if (header.format > context.pledged || context.format > header.pledged) return true;
   node.observe_term(header.term);
+  // A group with nothing to do sends only these two.
+  if (!std::holds_alternative<wire::Status>(message) &&
+      !std::holds_alternative<wire::Append>(message)) {
+    context.stir();
+  }
   const bool stray = roster.is_stray(header, datagram.run, datagram.from);
   const From from{{header, datagram.from, stray}, datagram.run, reader.rest()};
   if (on_guest_message(from, message) || of_own_place) return true;
@@ -505,6 +511,10 @@ void Replica::checkpoint(std::function<void()> durable) {
 }
 
 bool Replica::leads() const { return parts_->context.leads() && !parts_->silenced; }
+
+bool Replica::rests() const {
+  return parts_->context.activity == Activity::kResting && !parts_->silenced;
+}
 
 bool Replica::bodies_can_wait() const {
   if (parts_->sequencer && !parts_->sequencer->between_entries()) return false;

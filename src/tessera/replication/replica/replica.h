@@ -135,6 +135,8 @@ class Replica {
   // What it has applied, or is about to.
   [[nodiscard]] const CheckpointMeta& history() const;
   [[nodiscard]] bool leads() const;
+  // Its group has nothing to do, and all is applied. It still asks for a turn twice a second.
+  [[nodiscard]] bool rests() const;
   // Whether bodies come thick and fast, and none is needed before the next entry. The host may then
   // leave them in the socket for up to a millisecond, if it hands them over first in each turn.
   [[nodiscard]] bool bodies_can_wait() const;

@@ -105,7 +105,7 @@ void Sequencer::poll(consensus::Leader& leader, size_t clients,
   if (!leader.time()) return note_clocks();
   clocks_noted_ = false;
   // The next leader would have to sync these entries before it could even ask for votes.
-  if (!roster_.quorum_alive()) return;
+  if (!roster_.quorum_awake()) return;
   // Payloads reach the log only later in the turn, so `room` has yet to count them.
   for (uint64_t left = room();
        pool_.next_to_order() && left > 0 && room() > 0 && leader.quorum_room() > 0;) {

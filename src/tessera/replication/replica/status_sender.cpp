@@ -1,5 +1,7 @@
 #include "tessera/replication/replica/status_sender.h"
 
+#include "tessera/base/hooks.h"
+
 namespace tessera::replica {
 namespace {
 
@@ -62,10 +64,37 @@ wire::Status StatusSender::status() const {
           .damaged = context_.damaged,
           .dispute = from_.agreement.dispute(),
           .sale_key = context_.sale_key,
-          .second_sale_key = context_.second_sale_key,
+          .second_sale_key =
+              context_.format >= wire::kRestFormat ? context_.second_sale_key : uint16_t{0},
           .delay_us = context_.format >= wire::kDelayFormat
                           ? std::optional<uint16_t>(roster_.paths().mean_delay().count())
                           : std::nullopt};
+}
+
+bool StatusSender::has_work() const {
+  if (context_.now <= context_.busy_until || context_.format < wire::kRestFormat) return true;
+  const Index last = from_.log.last();
+  const bool done = context_.solid == last && from_.node.acknowledged() == last &&
+                    from_.applier.applied() == last && from_.duty.owed() == 0 &&
+                    from_.pool.oldest_unordered() == kNever;
+  const bool sound = readiness() == Readiness::kReady && from_.door.open() &&
+                     roster_.grant_is_live() && !context_.damaged && !from_.agreement.dispute().own;
+  const bool changes = context_.guests_place != kNoReplica || context_.pledged != context_.format;
+  return !done || !sound || changes || !roster_.clocks().agreed();
+}
+
+Activity StatusSender::follow_activity() {
+  const Activity may = has_work() ? Activity::kBusy : roster_.rest_allowed();
+  if (may == Activity::kBusy) roster_.end_excuses();
+  if (may < context_.activity) {
+    TESSERA_MARK("replica wakes");
+    context_.activity = may;
+    due_ = std::min(due_, sent_at_ + least_gap());
+  }
+  // Those that rest send together, so that one wake-up serves for several statuses.
+  if (context_.activity == Activity::kResting)
+    due_ = due_ - context_.now <= context_.settings.heartbeat ? context_.now : due_;
+  return may;
 }
 
 Duration StatusSender::strain() const {
@@ -119,13 +148,14 @@ void StatusSender::repeat_recent(std::vector<wire::EntryBodies>& logged) {
   logged_lately_ = {std::move(news), std::move(logged_lately_.front())};
 }
 
-void StatusSender::send() {
+void StatusSender::send(Activity activity) {
   const bool room = from_.applier.log_has_room();
   hangs_.look(room);
   wire::Status next = status();
+  next.activity = context_.activity = activity;
   next.log_full = !room;
   next.hears = roster_.all_alive();
-  next.queue_ms = std::min<int64_t>(roster_.paths().own_queue() / 1ms, UINT16_MAX);
+  next.queue_ms = std::min<int64_t>(roster_.own_queue() / 1ms, UINT16_MAX);
   next.relayed_clients = from_.intake.relayed_clients();
   next.grant = roster_.grant();
   next.commit_chain = from_.log.chain_at(context_.commit);
@@ -148,10 +178,12 @@ void StatusSender::send() {
   }
   post_.to_peers(audience(), std::move(next));
   sent_at_ = context_.now;
-  due_ = context_.now + context_.settings.heartbeat;
+  due_ = context_.now +
+         (activity == Activity::kResting ? roster_.rest_gap() : context_.settings.heartbeat);
 }
 
 void StatusSender::poll() {
+  const Activity activity = follow_activity();
   const consensus::Follower* follower = from_.node.follower();
   const auto has_lists = [&] { return from_.keeping.has_news() || from_.duty.has_wanted(); };
   if (from_.node.acknowledged() != sent_.matched || has_lists() ||
@@ -167,7 +199,7 @@ void StatusSender::poll() {
   if (std::min(due_, offers_due()) <= context_.now) {
     from_.duty.take_changed();
     do {
-      send();
+      send(activity);
     } while (has_lists());
   }
   context_.wake_at(std::min(due_, std::max(offers_due(), context_.now + kMinGap)));

@@ -38,6 +38,9 @@ class StatusSender {
   // Made each turn, so without what only peers read: the lists, and log_full, which takes a lock.
   [[nodiscard]] wire::Status status() const;
   [[nodiscard]] Duration strain() const;
+  [[nodiscard]] bool has_work() const;
+  // Also wakes this replica, if it may rest no longer. It begins to rest only as it says so.
+  Activity follow_activity();
   [[nodiscard]] Instant offers_due();
   [[nodiscard]] Duration offer_age() const;
   [[nodiscard]] ReplicaSet audience();
@@ -46,7 +49,7 @@ class StatusSender {
   [[nodiscard]] Duration slow_gap() const { return context_.settings.heartbeat / 4; }
   void tell_guest();
   void repeat_recent(std::vector<wire::EntryBodies>& logged);
-  void send();
+  void send(Activity activity);
 
   peers::Context& context_;
   peers::Roster& roster_;

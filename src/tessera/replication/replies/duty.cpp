@@ -112,7 +112,8 @@ Stages Duty::stages_of(const Debt& debt, const bodies::Body& body) const {
   end(Stage::kApply, recent.applied);
   // A stand-in that can answer as soon as it is called on has not waited for any keeper.
   const bool was_ready = debt.cause != Cause::kAssigned && debt.judged == 1;
-  end(was_ready ? Stage::kResend : Stage::kKeeper, context_.now);
+  end(was_ready && context_.format >= wire::kDelayFormat ? Stage::kResend : Stage::kKeeper,
+      context_.now);
   return stages;
 }
 

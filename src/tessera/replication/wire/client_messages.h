@@ -102,10 +102,19 @@ struct ParcelAsk {
 // Asks for the group's members.
 struct MembersAsk {
   using Growable = void;
-  // If it is there, it also asks for the whereabouts of any group that are newer than these.
-  std::optional<std::vector<Whereabouts::Version>> known;
+  static constexpr size_t kFirstFields = 0;
+  // It also asks for the whereabouts of any group that are newer than these.
+  std::vector<Whereabouts::Version> known;
   // From another group's replica: where that group is. It counts only under the operator's key.
   std::optional<Whereabouts> own;
+
+  // An asker that names no whereabouts may have no use for any, so it gets only the first few. It
+  // names those when it asks again, and then gets the rest.
+  [[nodiscard]] std::vector<Whereabouts> news_among(std::vector<Whereabouts> all) const {
+    std::erase_if(all, [this](const Whereabouts& heard) { return !heard.is_news_to(known); });
+    if (known.empty()) all.resize(std::min<size_t>(all.size(), 8));
+    return all;
+  }
 };
 
 using ToReplica = std::variant<BodyPiece, Submit, Probe, ParcelAsk, MembersAsk>;
@@ -126,6 +135,7 @@ constexpr size_t kMaxParcelBytes = 2 * kMaxResultBytes + 4 * kMiB;
 
 struct ParcelPiece {
   using Growable = void;
+  static constexpr size_t kFirstFields = 8;
   uint64_t sequence = 0;
   std::optional<Digest> digest;  // Of a parcel that takes several pieces.
   uint32_t total = 0;

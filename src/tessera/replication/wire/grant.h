@@ -28,11 +28,13 @@ constexpr uint8_t kWholeShare = 255;
 // drains. A group with a fifth to spare outruns the fading.
 constexpr int kExcuseFadesOver = 6;
 
-// From this format on, statuses tell their senders' delay, and a grant can ask for two repliers.
+// From this format on, statuses tell their senders' delay, a grant can ask for two repliers, and an
+// answer says how long it waited to be sent again.
 constexpr uint8_t kDelayFormat = 6;
 
 struct Grant {
   using Growable = void;
+  static constexpr size_t kFirstFields = 10;
   static constexpr uint16_t kNoShedding = UINT16_MAX;
 
   // How much may be unanswered. One call always may.

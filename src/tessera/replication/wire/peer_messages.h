@@ -1,6 +1,7 @@
 // What the replicas of a group say to each other. A "piece" is followed by its bytes.
 #pragma once
 
+#include "tessera/replication/wire/activity.h"
 #include "tessera/replication/wire/client_messages.h"
 #include "tessera/replication/wire/entry.h"
 #include "tessera/replication/wire/readiness.h"
@@ -122,10 +123,14 @@ struct Dispute {
   bool operator==(const Dispute&) const = default;
 };
 
+// From this format on, a status tells its sender's activity and second sale key.
+constexpr uint8_t kRestFormat = 6;
+
 // Every replica tells all the others, after each sync and at each heartbeat. It serves as the
 // acknowledgement, so a replier sees a commit as soon as the leader does.
 struct Status {
   using Growable = void;
+  static constexpr size_t kFirstFields = 45;
   static constexpr size_t kMaxLogged = 10;
   static constexpr size_t kMaxWanted = 6;
   static constexpr size_t kMaxOffers = 8;
@@ -181,6 +186,7 @@ struct Status {
   uint16_t sale_key = 0;             // A tag of it, or 0 if it does not say.
   uint16_t second_sale_key = 0;      // One that it also accepts during a rotation, or 0.
   std::optional<uint16_t> delay_us;  // As peers::Paths::mean_delay.
+  Activity activity = Activity::kBusy;
 
   // It can give the entries after this one to a peer that is catching up.
   [[nodiscard]] Index gives_after() const {

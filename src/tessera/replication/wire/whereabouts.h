@@ -6,6 +6,10 @@
 
 namespace tessera {
 
+// Nobody tells the whereabouts of a group in an earlier format. Until one has switched, the
+// questions about them are therefore empty, and so are as the previous release knows them.
+constexpr uint8_t kWhereaboutsFormat = 6;
+
 struct Whereabouts {
   using Growable = void;
   // Of two that are about one group, the greater is the newer.

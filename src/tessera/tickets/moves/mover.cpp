@@ -383,7 +383,7 @@ Instant Mover::send_pieces() {
   return next;
 }
 
-Instant Mover::poll(Instant now) {
+Instant Mover::poll(Instant now, bool log_rests) {
   // It has been asleep, and cannot tell whether a copy has stood still.
   if (now > std::exchange(now_, now) + limits_.patience) {
     for (const auto& [event, job] : jobs_) job->changed = now;
@@ -397,6 +397,7 @@ Instant Mover::poll(Instant now) {
   for (const auto& [event, job] : jobs_) send_off(job, under_way);
   Instant next = settler_ ? settler_->poll(agenda_, now) : send_pieces();
   Instant visit_due = visited_ + (now < eager_until_ ? kEagerVisitGap : kIdleVisitGap);
+  if (log_rests && jobs_.empty() && !settler_ && needs_heir_ == kNever) visit_due += kErrandTimeout;
   for (const auto& [event, job] : jobs_) {
     if (!job->shipment) continue;
     next = std::min(next, job->shipment->poll(now));

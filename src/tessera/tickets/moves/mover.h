@@ -25,7 +25,8 @@ class Mover {
   Mover(GroupId group, uint64_t name, Role role, MoveLimits limits, MoverPorts& ports);
 
   // Call after any completion. Returns when to poll again. It may wait for the disk.
-  Instant poll(Instant now);
+  // While `log_rests`, no entry changes the state.
+  Instant poll(Instant now, bool log_rests = false);
   // As of its last look at the state, and without the transits.
   [[nodiscard]] const Agenda& agenda() const { return agenda_; }
 
