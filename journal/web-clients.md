@@ -14,7 +14,7 @@ Over plain HTTP, a core made 10,800 calls a second from Node and 3,400 from Pyth
 | Python's two styles | One engine on asyncio, which `Client` runs on a thread | Two engines would have the retry rules twice |
 | Types and methods | Generated from openapi.yaml, and committed | Generating while packing would need YAML on the user's machine |
 
-Python's standard library has no HTTP client for asyncio, so the package reads answers itself, in under 100 lines, and has no dependencies.
+Python's standard library has no HTTP client for asyncio, so the package first read answers itself, to have no dependencies. It now leaves the protocol to h11, since HTTP is plumbing that a library should do.
 
 ## Outcomes
 

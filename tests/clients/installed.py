@@ -37,12 +37,13 @@ def shop() -> Path:
     pip = sys.executable, "-m", "pip", "--no-cache-dir", "--disable-pip-version-check"
     assert "scripts" not in json.loads((source / "typescript/package.json").read_text())
     run(folder, *npm, "pack", source / "typescript")
-    run(folder, *pip, "wheel", "--no-index", "--no-build-isolation", source / "python")
+    run(folder, *pip, "wheel", "--no-index", "--no-deps", "--no-build-isolation", source / "python")
     shutil.rmtree(folder / "prefix")
 
     (folder / "package.json").write_text("{}")
     run(folder, *npm, "install", *folder.glob("*.tgz"))
-    run(folder, sys.executable, "-m", "venv", "--without-pip", "venv")
+    # There may be no package index, so the library h11 is the system's.
+    run(folder, sys.executable, "-m", "venv", "--without-pip", "--system-site-packages", "venv")
     run(folder, *pip, "--python", "venv", "install", "--no-index", *folder.glob("*.whl"))
     for programs in ROOT / "tests/clients/programs", ROOT / "examples":
         shutil.copytree(programs, folder, dirs_exist_ok=True)

@@ -183,7 +183,7 @@ class Engine:
 
         gateway = self._gateways.pick(lane.group)
         exchange = Exchange("POST", "/v1/batch", min(SILENCE_S, self.settings.timeout / 2),
-                            "Content-Type: application/x-ndjson\r\n", begin)
+                            {"Content-Type": "application/x-ndjson"}, begin)
         gateway.busy += 1
         try:
             async with gateway.send(exchange) as response:
@@ -218,9 +218,11 @@ class Engine:
             return request.body
 
         gateway = self.gateway_for(request.home)
-        first = "Tessera-First-Try: true\r\n" if call.is_first() else ""
-        headers = f"Content-Type: {route.body}\r\n" if route.body else ""
-        headers += f"Idempotency-Key: {call.key}\r\n{first}" if call.key else ""
+        headers = {"Content-Type": route.body} if route.body else {}
+        if call.key:
+            headers["Idempotency-Key"] = call.key
+            if call.is_first():
+                headers["Tessera-First-Try"] = "true"
         # A large upload may keep a gateway at work for longer.
         silence = call.timeout / 2 if request.body else min(SILENCE_S, call.timeout / 2)
         exchange = Exchange(route.method, request.target, silence, headers, begin)

@@ -8,7 +8,7 @@ import re
 import ssl
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from time import monotonic
 from typing import Any
 from urllib.parse import urlsplit
@@ -40,7 +40,7 @@ class Address:
         self.port = parts.port or (443 if self.tls else 80)
         self.prefix = parts.path.rstrip("/")
         self.name = parts.netloc.rpartition("@")[2]
-        self.headers = f"Host: {self.name}\r\nAuthorization: Bearer {token.strip()}\r\n"
+        self.headers = {"Host": self.name, "Authorization": f"Bearer {token.strip()}"}
 
 
 def read_pools(urls: Urls, token: str, tls: ssl.SSLContext | None) -> list[list[Address]]:
@@ -57,7 +57,7 @@ class Exchange:
     method: str
     target: str
     silence: float  # It fails once the connection has been still for so many seconds.
-    headers: str = ""
+    headers: dict[str, str] = field(default_factory=dict)
     # Gives the body once there is a connection. It raises if nobody waits for the answer any more.
     begin: Callable[[], bytes] = bytes
 
@@ -88,23 +88,14 @@ class Gateway:
         async with asyncio.timeout(exchange.silence):
             reader, writer = await self._connect()
         self._in_use.add(writer)
-        response = None
+        response = Response(reader, exchange.silence)
         try:
-            body = exchange.begin()
-            data = (f"{exchange.method} {self._address.prefix}{exchange.target} HTTP/1.1\r\n"
-                    f"{self._address.headers}{exchange.headers}"
-                    f"Content-Length: {len(body)}\r\n\r\n").encode() + body
-            async with asyncio.timeout(exchange.silence) as patience:
-                for at in range(0, len(data), PIECE_BYTES):
-                    if at > 0:
-                        await writer.drain()
-                        patience.reschedule(asyncio.get_running_loop().time() + exchange.silence)
-                    writer.write(data[at:at + PIECE_BYTES])
-                response = Response(reader, await reader.readuntil(b"\r\n\r\n"), exchange.silence)
+            await response.ask(writer, exchange.method, self._address.prefix + exchange.target,
+                               self._address.headers | exchange.headers, exchange.begin())
             yield response
         finally:
             self._in_use.remove(writer)
-            if response and response.reusable:
+            if response.reusable:
                 self._idle.append((reader, writer, monotonic()))
             else:
                 writer.transport.abort()

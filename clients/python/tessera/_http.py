@@ -1,80 +1,78 @@
-"""Reads HTTP/1.1 answers, which the standard library cannot do on asyncio."""
+"""One HTTP/1.1 exchange on an asyncio connection. The library h11 speaks the protocol."""
 
 import asyncio
 import gzip
 import json
 import zlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
+
+import h11
 
 from ._errors import Trouble
 
 # What a connection or a peer that is no gateway can cause.
-BROKEN = (OSError, EOFError, ValueError, LookupError, TypeError, asyncio.LimitOverrunError,
-          zlib.error)
+BROKEN = (OSError, EOFError, ValueError, LookupError, TypeError, h11.ProtocolError, zlib.error)
 PIECE_BYTES = 1 << 18
 
 
 class Response:
-    """Each read fails once the connection has been still for `silence` seconds."""
+    """Each step fails once the connection has been still for `silence` seconds."""
 
-    def __init__(self, reader: asyncio.StreamReader, head: bytes, silence: float) -> None:
-        first, *lines = head.decode("latin-1").split("\r\n")
-        self.status = int(first.split()[1])
-        fields = (line.partition(":") for line in lines)
-        self.headers = {name.lower(): value.strip() for name, _, value in fields}
-        self.type = self.headers.get("content-type", "")
-        self.reusable = False
+    def __init__(self, reader: asyncio.StreamReader, silence: float) -> None:
+        self.status = 0
+        self.headers: dict[str, str] = {}
         self._reader = reader
         self._silence = silence
-        self._chunked = "transfer-encoding" in self.headers
-        self._in_chunk = False
-        # Of the body or the chunk. None if the body ends with the connection.
-        length = "0" if self._chunked else self.headers.get("content-length")
-        self._left = None if length is None else int(length)
-        self._keeps_alive = (first.startswith("HTTP/1.1")
-                             and "close" not in self.headers.get("connection", "").lower())
+        self._http = h11.Connection(h11.CLIENT)
+
+    async def ask(self, writer: asyncio.StreamWriter, method: str, target: str,
+                  headers: Mapping[str, str], body: bytes) -> None:
+        """Sends the request, and reads the head of its answer."""
+        fields = [(name.encode(), value.strip(" \t").encode()) for name, value in headers.items()]
+        fields.append((b"Content-Length", b"%d" % len(body)))
+        events = (h11.Request(method=method, target=target, headers=fields), h11.Data(body),
+                  h11.EndOfMessage())
+        data = b"".join([self._http.send(event) or b"" for event in events])
+        for at in range(0, len(data), PIECE_BYTES):
+            if at > 0:
+                async with asyncio.timeout(self._silence):
+                    await writer.drain()
+            writer.write(data[at:at + PIECE_BYTES])
+        while not isinstance(head := await self._next_event(), h11.Response):
+            pass  # Such as "100 Continue".
+        self.status = head.status_code
+        self.headers = {name.decode(): value.decode("latin-1") for name, value in head.headers}
+
+    @property
+    def type(self) -> str:
+        return self.headers.get("content-type", "")
+
+    @property
+    def reusable(self) -> bool:
+        return self._http.their_state is h11.DONE and not self._http.trailing_data[0]
 
     def number(self, header: str) -> int | None:
         text = self.headers.get(header, "")
         return int(text) if text.isdecimal() else None
 
-    async def _read(self) -> bytes:
-        """The next piece of the body, or nothing at its end."""
-        async with asyncio.timeout(self._silence):
-            if self._left is None:
-                return await self._reader.read(PIECE_BYTES)
-            if self._left == 0 and self._chunked:
-                self._left = await self._begin_chunk()
-            if self._left == 0:
-                self.reusable = self._keeps_alive
-                return b""
-            piece = await self._reader.read(min(self._left, PIECE_BYTES))
-        if not piece:
-            raise EOFError("the answer was cut short")
-        self._left -= len(piece)
-        return piece
-
-    async def _begin_chunk(self) -> int:
-        if self._in_chunk:
-            await self._reader.readexactly(2)
-        self._in_chunk = True
-        size = int((await self._reader.readuntil()).partition(b";")[0], 16)
-        while size == 0 and await self._reader.readuntil() != b"\r\n":
-            pass  # A trailer.
-        return size
+    async def _next_event(self) -> object:
+        while (event := self._http.next_event()) is h11.NEED_DATA:
+            async with asyncio.timeout(self._silence):
+                self._http.receive_data(await self._reader.read(PIECE_BYTES))
+        return event
 
     async def body(self) -> bytes:
         pieces = []
-        while piece := await self._read():
-            pieces.append(piece)
+        while isinstance(event := await self._next_event(), h11.Data):
+            pieces.append(event.data)
         body = b"".join(pieces)
         return gzip.decompress(body) if self.headers.get("content-encoding") == "gzip" else body
 
     async def lines(self) -> AsyncIterator[list[bytes]]:
         """The whole lines of each piece, as it arrives."""
         rest = b""
-        while piece := await self._read():
-            *lines, rest = (rest + piece).split(b"\n")
+        while isinstance(event := await self._next_event(), h11.Data):
+            *lines, rest = (rest + event.data).split(b"\n")
             yield lines
 
     async def problem(self) -> Trouble:
