@@ -81,16 +81,21 @@ void Model::pass_time(UnixMs now) {
   for (bool busy = true; now_ != now;) {
     UnixMs next = now;
     for (const auto& [id, sale] : with_lists_)
-      next = std::min(next, busy ? now_ + 1 : sale->next_change());
-    const bool goes_on = next > std::exchange(now_, next);
+      next = std::min(next, busy ? std::max(now_, no_rounds_through_) + 1 : sale->next_change());
+    const bool goes_on = next > std::exchange(now_, next) && next > no_rounds_through_;
     for (const auto& [id, sale] : live_) sale->pass_time(now_);
+    if (!goes_on) continue;
     busy = false;
-    for (const auto& [id, sale] : with_lists_) busy |= goes_on && sale->run_round();
+    for (const auto& [id, sale] : with_lists_) busy |= sale->run_round();
   }
 }
 
 void Model::move_holds(UnixMs from, UnixMs to) {
+  // An event that has come from a group with later clocks shows its time of arrival until its new
+  // group has caught up. A step back takes that time along.
+  const UnixMs shown = std::max({from, now_, no_rounds_through_});
   pass_time(from);
+  no_rounds_through_ = to < from ? to + (shown - from) : shown;
   now_ = to;
   for (const auto& [id, sale] : live_) sale->skip_time(to);
 }
@@ -125,7 +130,7 @@ api::Result Model::create(api::EventId event, const api::CreateEvent& command, U
   const uint64_t base = api::follows_restore(event) ? leap_at(now) : 0;
   live_[event] = &sales_.emplace_back(event, live_, *manifest, command.packed_manifest, keep_feed_,
                                       base, disclosures_[event]);
-  sales_.back().skip_time(now);
+  sales_.back().begin(now);
   return Status::kOk;
 }
 

@@ -43,6 +43,7 @@ class Model {
   Disclosures disclosures_;
   std::map<api::EventId, Sale*> with_lists_;  // The live ones.
   UnixMs now_ = 0;
+  UnixMs no_rounds_through_ = 0;
   std::deque<Sale> sales_;
   Sale::Kin live_;
   std::set<api::EventId> archived_;

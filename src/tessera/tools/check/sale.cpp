@@ -187,6 +187,7 @@ Result Sale::run(const api::Extend& command) {
   const uint32_t number = number_of(command.hold);
   if (status_of(number) != Status::kOk) return status_of(number);
   catch_up();
+  for_each_part(number, [](Sale& date, uint32_t /*part*/) { date.catch_up(); });
   const Hold& hold = holds_[number - 1];
   const uint64_t age_ms = at_.now - still_ms_ - hold.created;
   const uint64_t left_ms = info_of(hold).deadline - at_.now;
@@ -202,7 +203,6 @@ Result Sale::run(const api::Extend& command) {
 }
 
 void Sale::extend(uint32_t number, UnixMs deadline) {
-  catch_up();
   api::HoldInfo& hold = holds_[number - 1].info;
   hold.deadline = deadline - still_ms_;
   deadlines_.emplace(hold.deadline, number);

@@ -51,6 +51,8 @@ class Sale {
   // Takes any command but CreateEvent and the catalogue's. Of Archive it gives only the answer.
   api::Result apply(const api::Command& command, const Circumstances& circumstances);
 
+  // Comes first, once it is among its kin.
+  void begin(UnixMs now);
   // Log time goes on until then, and holds expire. The caller runs the list's rounds.
   void pass_time(UnixMs now);
   // Log time goes there from the present, and no hold ages.

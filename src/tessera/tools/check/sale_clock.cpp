@@ -9,6 +9,11 @@ using api::ChangeKind;
 using api::Result;
 using api::Status;
 
+void Sale::begin(UnixMs now) {
+  at_.now = now;
+  if (is_frozen()) catch_up(/*always_tells=*/true);
+}
+
 void Sale::pass_time(UnixMs now) {
   if (is_frozen()) {
     still_ms_ += now - at_.now;
