@@ -318,6 +318,7 @@ class SaverTest : public testing::Test {
       seen_.add(counter);
     }
     period.settle();
+    period.spell_out();
     CountingView before;
     before.below = backend_.view();
     batch_ = std::make_unique<state::Batch>();

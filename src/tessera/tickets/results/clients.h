@@ -3,17 +3,9 @@
 #include "tessera/compat/results/whole_clients.h"
 #include "tessera/tickets/results/bundles.h"
 #include "tessera/tickets/results/caller_filter.h"
-#include "tessera/tickets/results/period.h"
-#include "tessera/tickets/results/seen.h"
+#include "tessera/tickets/results/client_table.h"
 
 namespace tessera::results {
-
-struct Client {
-  Seen seen;
-  std::array<Period::Hint, 2> hints{};  // Into the even and the odd period.
-  uint32_t last_used_s = 0;             // By the recorder's age.
-  bool gaps_unread = false;  // `seen` has only the highest counter, and the store has the rest.
-};
 
 // For all the events of one recorder.
 struct ClientLimits {
@@ -36,7 +28,7 @@ struct ClientLimits {
 
 // What memory has of one event's callers. Replicas need not agree on it.
 struct Callers {
-  absl::flat_hash_map<Uid, Client> clients;
+  ClientTable clients;
   std::shared_ptr<Bundles> bundles;  // Null until there is one. A PageFinder shares them.
   bool has_key_rows = false;
   CallerFilter filter;

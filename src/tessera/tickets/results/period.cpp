@@ -7,31 +7,21 @@
 namespace tessera::results {
 namespace {
 
-// A spare series keeps room for this many records, so that quiet callers never allocate, and a
-// busy one's room is not handed to each of them in turn.
-constexpr size_t kMaxSpareRecords = 256;
+// A spare series keeps room for this many ranges, so that quiet callers never allocate, and a busy
+// one's room is not handed to each of them in turn.
+constexpr size_t kMaxSpareRanges = 16;
 
-// Spare series and places for keys left the cache long ago.
-constexpr size_t kSeriesAhead = 4;
+// Spare places for keys left the cache long ago.
 constexpr size_t kKeysAppendedAhead = 16;
 // At most, on average. Only repeats walk a chain, and few chains stay in the cache.
 constexpr size_t kKeysPerChain = 4;
 
-auto first_at_least(const Period::Series& series, uint64_t counter) {
-  const auto& records = series.records;
-  if (records.empty() || counter > records.back().counter) return records.end();
-  // Counters are distinct and nearly dense, so the two ends leave little to search. Most late
-  // requests are only just late, and for those the first end would be a needless cache miss.
-  constexpr size_t kJustLate = 32;
-  const size_t at_most_after =
-      std::min<uint64_t>(records.back().counter - counter, records.size() - 1) + 1;
-  size_t at_most_before = records.size();
-  if (at_most_after > kJustLate) {
-    if (counter <= records.front().counter) return records.begin();
-    at_most_before = std::min<uint64_t>(counter - records.front().counter, records.size());
-  }
-  return std::partition_point(records.end() - at_most_after, records.begin() + at_most_before,
-                              [&](const auto& filed) { return filed.counter < counter; });
+// Most late counters are only just late, and a search of all ranges would miss the cache.
+auto first_at_least(const Period::Series& series, uint64_t first) {
+  const auto& ranges = series.ranges;
+  const bool just_late = ranges.size() > 2 && ranges[ranges.size() - 3].first < first;
+  return std::partition_point(just_late ? ranges.end() - 2 : ranges.begin(), ranges.end(),
+                              [&](const Period::Range& range) { return range.first < first; });
 }
 
 }  // namespace
@@ -42,38 +32,80 @@ const Period::Record* Period::keep(const Outcome& outcome, state::Arena& arena) 
   return new (place) Record{outcome.stamp, outcome.content, outcome.result.size()};
 }
 
-[[gnu::noinline]] Period::Hint Period::start_series(const Caller& caller, const Seen& seen) {
-  if (series_count_ + kSeriesAhead >= series_.size() * kSeriesPerBlock)
-    series_.push_back(std::make_unique<std::array<Series, kSeriesPerBlock>>());
-  prefetch(&series_at(series_count_ + kSeriesAhead), sizeof(Series));
-  Series& series = series_at(series_count_);
+uint32_t Period::start_series(const Caller& caller, const Seen& seen) {
+  const uint32_t number = series_.take();
+  Series& series = series_[number];
   series.caller = caller;
   series.highest_before = seen.highest();
   series.had_gaps = seen.has_gaps();
-  series.records.resize(0);
-  if (series.records.capacity() > kMaxSpareRecords) series.records.shrink_to_fit();
-  return {generation_, static_cast<uint32_t>(series_count_++)};
+  series.ranges.resize(0);
+  if (series.ranges.capacity() > kMaxSpareRanges) series.ranges.shrink_to_fit();
+  return number;
+}
+
+uint32_t Period::start_block() {
+  const uint32_t number = blocks_.take();
+  blocks_[number] = {};
+  return number;
+}
+
+[[gnu::noinline]] uint32_t Period::block_for(const Caller& caller, Hint& hint, const Seen& seen,
+                                             uint64_t counter) {
+  const uint64_t first = counter - counter % kBlockCounters;
+  const bool is_highest = counter / kBlockCounters >= seen.highest() / kBlockCounters;
+  if (hint.generation != generation_) {
+    const uint32_t before = hint.generation + 1 == generation_ ? hint.series : kNone;
+    hint = {generation_, start_series(caller, seen), before};
+  } else if (is_highest) {
+    hint.block = start_block();
+    unfiled_[unfiled_count_] = {{first, hint.block}, &series_[hint.series]};
+    if (++unfiled_count_ == unfiled_.size()) settle();
+    return hint.block;
+  } else {
+    settle();
+  }
+  Series& series = series_[hint.series];
+  const auto* range = first_at_least(series, first);
+  if (range == series.ranges.end() || range->first != first)
+    range = series.ranges.insert(range, {first, start_block()});
+  if (is_highest) hint.block = range->block;
+  return range->block;
 }
 
 void Period::add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
                  const Outcome& outcome) {
-  if (!has(hint)) hint = start_series(caller, seen);
-  unfiled_[unfiled_count_] = {
-      {counter, keep(outcome)}, &series_at(hint.series), counter > seen.highest()};
-  if (++unfiled_count_ == unfiled_.size()) settle();
+  const bool has_block = hint.generation == generation_ && hint.block != kNone &&
+                         (counter ^ seen.highest()) < kBlockCounters;
+  const uint32_t block = has_block ? hint.block : block_for(caller, hint, seen, counter);
+  blocks_[block][counter % kBlockCounters] = keep(outcome);
+  ++record_count_;
 }
 
 void Period::settle() {
   if (unfiled_count_ == 0) return;
   const std::span unfiled(unfiled_.data(), std::exchange(unfiled_count_, 0));
-  for (const Unfiled& next : unfiled) __builtin_prefetch(&next.series->records);
-  for (const Unfiled& next : unfiled) __builtin_prefetch(next.series->records.end(), 1);
-  for (const auto& [filed, series, is_highest] : unfiled) {
-    if (is_highest) {
-      series->records.push_back(filed);
-    } else {
-      series->records.insert(first_at_least(*series, filed.counter), filed);
+  for (const Unfiled& next : unfiled) prefetch(&next.series->ranges);
+  for (const Unfiled& next : unfiled) prefetch(next.series->ranges.end());
+  for (const auto& [range, series] : unfiled) series->ranges.push_back(range);
+}
+
+void Period::spell_out() {
+  // Each place of a block is copied, and only then kept or not, since no processor could predict
+  // which are in use. So there is room for one more.
+  if (spelled_out_.size() <= record_count_) spelled_out_.resize(record_count_ + 1);
+  Filed* end = spelled_out_.data();
+  for (size_t number = 0; number < series_.size(); ++number) {
+    Series& series = series_[number];
+    const Filed* const begin = end;
+    for (const Range& range : series.ranges) prefetch(&blocks_[range.block], sizeof(Block));
+    for (const auto [first, block] : series.ranges) {
+      uint64_t counter = first;
+      for (const Record* record : blocks_[block]) {
+        *end = {counter++, record};
+        end += record != nullptr ? 1 : 0;
+      }
     }
+    series.records = {begin, end};
   }
 }
 
@@ -110,7 +142,7 @@ uint64_t Period::add_key(const Caller& key, uint64_t hash, const Outcome& outcom
 }
 
 void Period::forget(uint64_t event) {
-  forgotten_[event] = series_count_;
+  forgotten_[event] = series_.size();
   for (const bool as_rows : {false, true}) {
     if (const auto open = open_bundles_.extract({event, as_rows}))
       bundles_[open.mapped()].is_void = true;
@@ -119,17 +151,17 @@ void Period::forget(uint64_t event) {
 
 bool Period::is_void(size_t series) const {
   if (forgotten_.empty()) return false;
-  const auto found = forgotten_.find(series_at(series).caller.event);
+  const auto found = forgotten_.find(series_[series].caller.event);
   return found != forgotten_.end() && series < found->second;
 }
 
 void Period::list(uint64_t event, std::deque<Named>& records) const {
-  for (size_t number = 0; number < series_count_; ++number) {
-    const Series& series = series_at(number);
+  for (size_t number = 0; number < series_.size(); ++number) {
+    const Series& series = series_[number];
     if (series.caller.event != event || is_void(number)) continue;
-    for (const auto [counter, record] : series.records) {
+    for_each_record(series, [&](uint64_t counter, const Record* record) {
       records.push_back({{series.caller.client, counter}, record});
-    }
+    });
   }
   for (const bool as_rows : {false, true}) {
     const auto open = open_bundles_.find({event, as_rows});
@@ -142,20 +174,25 @@ void Period::list(uint64_t event, std::deque<Named>& records) const {
 void Period::clear() {
   forgotten_.clear();
   arena_.clear();
-  series_count_ = 0;
-  ++generation_;
+  series_.clear();
+  blocks_.clear();
+  record_count_ = 0;
+  generation_ = next_generation();
   if (!keys_.empty()) std::ranges::fill(chains_, 0);
   keys_.clear();
   bundles_.clear();
   open_bundles_.clear();
 }
 
-const Period::Record* Period::find(Hint hint, uint64_t counter) {
+const Period::Record* Period::find(const Hint& hint, uint64_t counter) {
   if (!has(hint)) return nullptr;
   settle();
-  const Series& series = series_at(hint.series);
-  const auto* const found = first_at_least(series, counter);
-  return found != series.records.end() && found->counter == counter ? found->record : nullptr;
+  const Series& series = series_[series_of(hint)];
+  const uint64_t first = counter - counter % kBlockCounters;
+  if (first < series.ranges.front().first) return nullptr;
+  const auto* const found = first_at_least(series, first);
+  if (found == series.ranges.end() || found->first != first) return nullptr;
+  return blocks_[found->block][counter % kBlockCounters];
 }
 
 uint32_t Period::place_of(const Caller& key, uint64_t hash) const {

@@ -26,6 +26,9 @@ struct Caller {
 };
 
 // The outcomes of the requests between two checkpoints. Once frozen, any threads may read it.
+//
+// A caller's counters are nearly dense, so each has a fixed place in a block. Filing a record is
+// then one store, in whatever order the counters come and however many stay unused.
 class Period {
  public:
   // The result follows it in memory.
@@ -39,24 +42,34 @@ class Period {
     }
   };
 
-  // The counter is kept here, since a search that visited records would miss the cache at each.
   struct Filed {
     uint64_t counter;
     const Record* record;
   };
 
+  // The block for the counters from `first` on.
+  struct Range {
+    uint64_t first;
+    uint32_t block;
+  };
+
   // One caller's records.
   struct Series {
     Caller caller;
-    uint64_t highest_before = 0;            // Its highest counter in earlier periods.
-    bool had_gaps = false;                  // Below that one.
-    absl::InlinedVector<Filed, 2> records;  // By counter.
+    uint64_t highest_before = 0;           // Its highest counter in earlier periods.
+    bool had_gaps = false;                 // Below that one.
+    absl::InlinedVector<Range, 1> ranges;  // Ascending.
+    std::span<const Filed> records;        // By counter. Only after spell_out.
   };
 
-  // Where a caller's series is. It lapses at a clear, so clear need not tell anyone.
+  static constexpr uint32_t kNone = UINT32_MAX;
+
+  // Where a caller's records are. It lapses at a clear, so clear need not tell anyone.
   struct Hint {
-    uint32_t generation = 0;
-    uint32_t series = 0;
+    uint32_t generation = 0;  // Of the last period in which it had any.
+    uint32_t series = kNone;
+    uint32_t series_before = kNone;  // In the period before that one.
+    uint32_t block = kNone;          // Of its highest counter.
   };
 
   // A free-form key. Its result follows it in memory.
@@ -91,32 +104,48 @@ class Period {
     const Record* record;
   };
 
-  // Given the period that it replaces, that one's hints lapse.
-  explicit Period(std::shared_ptr<state::ChunkPool> pool, const Period* replaced = nullptr)
-      : arena_(std::move(pool)), generation_(replaced != nullptr ? replaced->generation_ + 1 : 1) {}
+  // Periods count from 1. Two take turns, so one's generation rises in steps of two.
+  explicit Period(std::shared_ptr<state::ChunkPool> pool, uint32_t generation = 1)
+      : arena_(std::move(pool)), generation_(generation) {}
+  [[nodiscard]] uint32_t next_generation() const { return generation_ + 2; }
 
   static const Record* keep(const Outcome& outcome, state::Arena& arena);
 
   // `seen` has the caller's counters before this one. Updates the hint.
   void add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
            const Outcome& outcome);
+  void prefetch_add(const Hint& hint, uint64_t counter) const {
+    if (hint.generation == generation_ && hint.block != kNone)
+      prefetch(&blocks_[hint.block][counter % kBlockCounters]);
+  }
   // Returns the number of the event's bundle, which is `unused` if this key begins it.
   uint64_t add_key(const Caller& key, uint64_t hash, const Outcome& outcome, uint64_t unused);
   void prefetch_chain(uint64_t hash) const { prefetch(&chains_[hash & (chains_.size() - 1)]); }
-  // Files the latest records in their series. Call it before another thread reads.
+  // Files the latest blocks in their series. Call it before another thread reads.
   void settle();
+  // Sets each series' `records`, for the checkpoint's thread alone. The period must be frozen.
+  void spell_out();
   // Voids what it has of the event so far. The hints to that must be dropped.
   void forget(uint64_t event);
   // Keeps its memory for the next use.
   void clear();
 
-  [[nodiscard]] bool has(Hint hint) const { return hint.generation == generation_; }
+  [[nodiscard]] bool has(const Hint& hint) const { return series_of(hint) != kNone; }
   // Both give null if there is none.
-  [[nodiscard]] const Record* find(Hint hint, uint64_t counter);
+  [[nodiscard]] const Record* find(const Hint& hint, uint64_t counter);
   [[nodiscard]] const Record* find_key(const Caller& key, uint64_t hash) const;
 
-  [[nodiscard]] size_t series_count() const { return series_count_; }
-  [[nodiscard]] const Series& series(size_t number) const { return series_at(number); }
+  [[nodiscard]] size_t series_count() const { return series_.size(); }
+  [[nodiscard]] const Series& series(size_t number) const { return series_[number]; }
+  // Calls visit(counter, record) for each, by counter. The period must be settled.
+  template <class Visit>
+  void for_each_record(const Series& series, Visit visit) const {
+    for (const auto [first, block] : series.ranges) {
+      for (size_t at = 0; at < kBlockCounters; ++at) {
+        if (const Record* record = blocks_[block][at]) visit(first + at, record);
+      }
+    }
+  }
   [[nodiscard]] std::span<const Listed> keys() const { return keys_; }
   [[nodiscard]] std::span<const Bundle> bundles() const { return bundles_; }
   // Each such event, with the number of series that there were.
@@ -126,30 +155,61 @@ class Period {
   void list(uint64_t event, std::deque<Named>& records) const;
 
  private:
-  struct Unfiled {
-    Filed filed;
-    Series* series;
-    bool is_highest;
+  static constexpr size_t kBlockCounters = 16;
+  // Null for a counter that has no record in this period.
+  using Block = std::array<const Record*, kBlockCounters>;
+
+  // Items that never move, and whose memory is used again. A std::deque would divide to find one.
+  template <class T>
+  class Stock {
+   public:
+    [[nodiscard]] uint32_t size() const { return size_; }
+    T& operator[](size_t at) const { return chunks_[at / kPerChunk]->items[at % kPerChunk]; }
+    // Returns its number. It may still hold what it had before a clear.
+    uint32_t take() {
+      if (size_ + kAhead >= chunks_.size() * kPerChunk)
+        chunks_.push_back(std::make_unique<Chunk>());
+      prefetch(&(*this)[size_ + kAhead], sizeof(T));
+      return size_++;
+    }
+    void clear() { size_ = 0; }
+
+   private:
+    static constexpr size_t kPerChunk = 128;
+    static constexpr size_t kAhead = 4;  // Spare ones left the cache long ago.
+    struct alignas(kCacheLineBytes) Chunk {
+      std::array<T, kPerChunk> items;
+    };
+    std::vector<std::unique_ptr<Chunk>> chunks_;
+    uint32_t size_ = 0;
   };
 
-  static constexpr size_t kSeriesPerBlock = 64;
+  struct Unfiled {
+    Range range;
+    Series* series;
+  };
 
-  [[nodiscard]] Series& series_at(size_t number) const {
-    return (*series_[number / kSeriesPerBlock])[number % kSeriesPerBlock];
+  [[nodiscard]] uint32_t series_of(const Hint& hint) const {
+    if (hint.generation == generation_) return hint.series;
+    return hint.generation == generation_ + 1 ? hint.series_before : kNone;
   }
   const Record* keep(const Outcome& outcome) { return keep(outcome, arena_); }
-  Hint start_series(const Caller& caller, const Seen& seen);
+  uint32_t start_series(const Caller& caller, const Seen& seen);
+  uint32_t start_block();
+  // For a counter that the hint has no block for. The arguments are those of `add`.
+  uint32_t block_for(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter);
   void chain(size_t place);
   // Counting from 1, or 0 if it is not here.
   [[nodiscard]] uint32_t place_of(const Caller& key, uint64_t hash) const;
 
   state::Arena arena_;
-  // Those past series_count_ are spares. None moves, and a std::deque would divide to find one.
-  std::vector<std::unique_ptr<std::array<Series, kSeriesPerBlock>>> series_;
-  size_t series_count_ = 0;
+  Stock<Series> series_;
+  Stock<Block> blocks_;
+  size_t record_count_ = 0;  // In the blocks.
+  std::vector<Filed> spelled_out_;
   uint32_t generation_;
-  // Filing a record takes two cache misses. Filing many at once overlaps them.
-  std::array<Unfiled, 128> unfiled_;
+  // Filing a block takes two cache misses. Filing many at once overlaps them.
+  std::array<Unfiled, 32> unfiled_;
   size_t unfiled_count_ = 0;
   std::vector<Listed> keys_;
   // The newest key of each chain, counting from 1. Their number is a power of two.

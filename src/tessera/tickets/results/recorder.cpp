@@ -15,7 +15,8 @@ Recorder::Recorder(state::Store& store, Bytes id_reused, ByteView secret, Client
       short_contents_(secret),
       limits_(limits),
       digest_(load_digest(*store.durable_view())) {
-  for (auto& period : periods_) period = std::make_shared<Period>(store.pool());
+  periods_[open_] = std::make_shared<Period>(store.pool(), 2);
+  periods_[open_ ^ 1] = std::make_shared<Period>(store.pool(), 1);
 }
 
 void Recorder::begin_entry(UnixMs time) {
@@ -78,12 +79,12 @@ void Recorder::add_to_digest(const Caller& caller, uint64_t counter, const Outco
 
 std::function<void(state::Batch&)> Recorder::freeze() {
   periods_[open_]->settle();
-  const std::shared_ptr<const Period> frozen = periods_[open_];
+  const std::shared_ptr<Period> frozen = periods_[open_];
   auto before = rewritten_[open_].empty() ? store_.durable_view() : store_.view();
   open_ ^= 1;
   ++freezes_;
   if (std::exchange(lent_[open_], false)) {
-    periods_[open_] = std::make_shared<Period>(store_.pool(), periods_[open_].get());
+    periods_[open_] = std::make_shared<Period>(store_.pool(), periods_[open_]->next_generation());
   } else {
     periods_[open_]->clear();
   }
@@ -94,6 +95,7 @@ std::function<void(state::Batch&)> Recorder::freeze() {
           forgotten = std::exchange(forgotten_, {}), save_registers = keys_.freeze(),
           format = format_, shelves = std::move(turn)](state::Batch& batch) mutable {
     shelves.old.clear();
+    frozen->spell_out();
     saver->save(*frozen, format, *before, batch);
     save_registers(batch);
     rolls->save(*frozen, forgotten, batch);

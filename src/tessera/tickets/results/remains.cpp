@@ -17,7 +17,9 @@ Remains::Remains(Recorder& recorder, uint64_t left_out)
     for (size_t number = 0; number < period->series_count(); ++number) {
       if (period->is_void(number)) continue;
       const Period::Series& series = period->series(number);
-      for (const auto [counter, record] : series.records) add(series.caller, counter, *record);
+      period->for_each_record(series, [&](uint64_t counter, const Period::Record* record) {
+        add(series.caller, counter, *record);
+      });
     }
     for (const Period::Listed& listed : period->keys()) {
       const Period::Bundle& bundle = period->bundles()[listed.bundle];

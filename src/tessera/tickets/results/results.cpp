@@ -91,7 +91,10 @@ void Results::foresee(const Request& request, Claim& claim) {
   claim.counter = request.id.counter;
   claim.client = nullptr;
   recorder_->begin_content(request, claim.content);
-  if (claim.counter != 0) return prefetch_key(callers_.clients, claim.caller);
+  if (claim.counter != 0) {
+    claim.key_hash = ClientTable::hash_of(claim.caller);
+    return callers_.clients.prefetch_guess(claim.key_hash);
+  }
   claim.key_hash = recorder_->content_key_.hash_of(claim.caller);
   if (callers_.bundles) recorder_->key_lookahead_.add(*callers_.bundles, claim.key_hash);
   recorder_->periods_[recorder_->open_]->prefetch_chain(claim.key_hash);
@@ -101,17 +104,19 @@ void Results::foresee(const Request& request, Claim& claim) {
 
 void Results::foresee_client(Claim& claim) {
   if (claim.counter == 0) return;
-  const auto found = callers_.clients.find(claim.caller);
-  if (found == callers_.clients.end())
+  claim.client = callers_.clients.guess(claim.key_hash);
+  if (claim.client == nullptr)
     return callers_.filter.prefetch(fingerprint_of(claim.caller, /*free_form=*/false));
-  claim.client = &found->second;
   claim.client_moves = recorder_->client_moves_;
-  prefetch(&claim.client->gaps_unread);
-  claim.client->seen.prefetch_gaps(claim.counter);
+  prefetch(claim.client);
 }
 
-void Results::foresee_gaps(const Claim& claim) {
-  if (claim.client != nullptr) claim.client->seen.prefetch_newest_gap(claim.counter);
+void Results::foresee_place(Claim& claim) const {
+  if (claim.client == nullptr) return;
+  if (claim.client->name != claim.caller) [[unlikely]]
+    return void(claim.client = nullptr);
+  recorder_->periods_[recorder_->open_]->prefetch_add(claim.client->hint, claim.counter);
+  claim.client->seen.prefetch_gaps(claim.counter);
 }
 
 bool Results::confirm(Claim& claim) {
@@ -190,8 +195,7 @@ void Results::keep(const Claim& claim, Stamp stamp, ByteView result) {
   const Caller caller{event_, claim.caller};
   const Outcome outcome{stamp, claim.content, result};
   if (Client* const client = claim.client) {
-    recorder_->periods_[recorder_->open_]->add(caller, client->hints[recorder_->open_],
-                                               client->seen, claim.counter, outcome);
+    recorder_->periods_[recorder_->open_]->add(caller, client->hint, client->seen, claim.counter, outcome);
     client->seen.add(claim.counter);
     callers_.whole.note(caller.client);
   } else {
@@ -304,15 +308,14 @@ bool Results::may_be_known(const Caller& caller, bool free_form) {
 }
 
 Client& Results::client_of(const Caller& caller) {
-  auto found = callers_.clients.find(caller.client);
-  if (found == callers_.clients.end()) {
+  Client* client = callers_.clients.find(caller.client);
+  if (client == nullptr) {
     const bool saved = may_be_known(caller, /*free_form=*/false);
-    Client added{saved ? load_seen(*recorder_->saved_view(caller.event), caller) : Seen()};
-    found = callers_.clients.emplace(caller.client, std::move(added)).first;
+    client = &callers_.clients.add(
+        {caller.client, saved ? load_seen(*recorder_->saved_view(caller.event), caller) : Seen()});
     ++recorder_->resident_clients_;
     ++recorder_->client_moves_;
   }
-  Client* const client = &found->second;
   if (std::exchange(client->gaps_unread, false)) {
     client->seen =
         Seen(client->seen.highest(), load_gaps(*recorder_->saved_view(caller.event), caller));
@@ -329,9 +332,8 @@ std::optional<SavedOutcome> Results::find(const Caller& caller, const Client& cl
 
 std::optional<Outcome> Results::find_in_memory(const Caller& caller, const Client& client,
                                                uint64_t counter) {
-  for (size_t i = 0; i < recorder_->periods_.size(); ++i) {
-    if (const auto* record = recorder_->periods_[i]->find(client.hints[i], counter))
-      return record->outcome();
+  for (const std::shared_ptr<Period>& period : recorder_->periods_) {
+    if (const auto* record = period->find(client.hint, counter)) return record->outcome();
   }
   return recorder_->shelves_.find(caller, counter);
 }
@@ -405,13 +407,11 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
 void Results::sweep() {
   Recorder& recorder = *recorder_;
   const bool too_many = recorder.resident_clients_ > recorder.limits_.max_resident;
-  recorder.resident_clients_ -= absl::erase_if(callers_.clients, [&](const auto& entry) {
-    const Client& client = entry.second;
+  recorder.resident_clients_ -= callers_.clients.erase_if([&](const Client& client) {
     return (too_many || recorder.age_s_ - client.last_used_s >= recorder.limits_.idle_s) &&
-           !recorder.periods_[0]->has(client.hints[0]) &&
-           !recorder.periods_[1]->has(client.hints[1]);
+           !recorder.periods_[0]->has(client.hint) &&
+           !recorder.periods_[1]->has(client.hint);
   });
-  if (callers_.clients.empty()) callers_.clients.rehash(0);
   ++recorder.client_moves_;
 }
 

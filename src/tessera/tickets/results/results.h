@@ -12,7 +12,7 @@ struct Claim {
   Uid caller;
   uint64_t counter = 0;  // 0 for a free-form key.
   Checksum content;
-  uint64_t key_hash = 0;      // Only for a key.
+  uint64_t key_hash = 0;      // Of a key, or of a foreseen client.
   Client* client = nullptr;   // Only for a counter.
   uint64_t client_moves = 0;  // The recorder's count when a foreseen client was found.
 };
@@ -44,7 +44,7 @@ class Results {
   // tell.
   void foresee(const Request& request, Claim& claim);
   void foresee_client(Claim& claim);
-  static void foresee_gaps(const Claim& claim);
+  void foresee_place(Claim& claim) const;
   [[nodiscard]] bool confirm(Claim& claim);
 
   // Whether a free-form key has an outcome. It may wait for the disk.

@@ -44,8 +44,10 @@ void read_part(const std::vector<Roll>& newest_first, size_t part,
     for (Reader reader(roll.parts[part]); !reader.done();) {
       if (!reader.get(line)) fail();
       if (!wanted.contains(line.event) || forgotten.contains(line.event)) continue;
-      const auto [client, added] = events[line.event].clients.try_emplace(line.client);
-      if (added) client->second = {.seen = Seen(line.highest, {}), .gaps_unread = line.has_gaps};
+      ClientTable& clients = events[line.event].clients;
+      if (clients.find(line.client) != nullptr) continue;
+      clients.add(
+          {.name = line.client, .seen = Seen(line.highest, {}), .gaps_unread = line.has_gaps});
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -22,6 +23,9 @@ struct Gaps {
 };
 
 // Which counters one client has used in one event. Counters start at 1.
+//
+// Shed calls and late bodies make most counters of an overloaded sale come out of turn. So the
+// unused ones near the highest are bits of one word, and only older ones are listed.
 class Seen {
  public:
   enum class Verdict : uint8_t { kNew, kSeen, kUnsure };
@@ -34,34 +38,42 @@ class Seen {
   Seen(uint64_t highest, Gaps gaps);
 
   [[nodiscard]] Verdict check(uint64_t counter) const {
-    return counter > highest_ ? Verdict::kNew : check_lower(counter);
+    if (counter > highest_) return Verdict::kNew;
+    if (!is_near(counter)) return check_listed(counter);
+    return (holes_ & bit_of(counter)) != 0 ? Verdict::kNew : Verdict::kSeen;
   }
 
   // The counter must not have been added before.
   void add(uint64_t counter) {
-    if (counter - 1 != highest_) add_out_of_turn(counter);
-    if (counter > highest_) highest_ = counter;
+    if (!is_near(counter)) [[unlikely]]
+      return add_far(counter);
+    // The bits between the two. There are none for a counter below the highest.
+    const uint64_t skipped = (bit_of(counter) - 1) & ~(2 * bit_of(highest_) - 1);
+    holes_ = (holes_ | skipped) & ~bit_of(counter);
+    highest_ = std::max(highest_, counter);
   }
 
-  // These two load into the cache what a counter needs that comes out of turn, as many do while
-  // calls are shed. The second comes a while after the first.
   void prefetch_gaps(uint64_t counter) const {
-    if (counter - 1 != highest_) prefetch(gaps_.get());
-  }
-  void prefetch_newest_gap(uint64_t counter) const {
-    if (counter - 1 != highest_ && gaps_) prefetch(gaps_->ranges.data() + gaps_->ranges.size());
+    if (!is_near(counter)) prefetch(gaps_.get());
   }
 
   [[nodiscard]] uint64_t highest() const { return highest_; }
-  [[nodiscard]] bool has_gaps() const { return gaps_ && !gaps_->empty(); }
-  [[nodiscard]] Gaps gaps() const { return gaps_ ? *gaps_ : Gaps(); }
+  [[nodiscard]] bool has_gaps() const { return holes_ != 0 || (gaps_ && !gaps_->empty()); }
+  [[nodiscard]] Gaps gaps() const;
 
  private:
-  [[nodiscard]] Verdict check_lower(uint64_t counter) const;
-  void add_out_of_turn(uint64_t counter);
+  static constexpr uint64_t kWordBits = 64;
+
+  static uint64_t bit_of(uint64_t counter) { return uint64_t{1} << counter % kWordBits; }
+  // Whether its bit is in the same word as the highest's.
+  [[nodiscard]] bool is_near(uint64_t counter) const { return (counter ^ highest_) < kWordBits; }
+  [[nodiscard]] Verdict check_listed(uint64_t counter) const;
+  void add_far(uint64_t counter);
+  void list_holes(std::vector<Gaps::Range>& ranges) const;
 
   uint64_t highest_ = 0;
-  std::unique_ptr<Gaps> gaps_;  // Null for a client that has always counted in order.
+  uint64_t holes_ = 0;          // A bit for each unused counter that is near, and lower.
+  std::unique_ptr<Gaps> gaps_;  // The others. Null for a client that has never left any.
 };
 
 }  // namespace tessera::results

@@ -71,7 +71,7 @@ void Tenants::expect(std::span<const Request> requests) {
   lane_.recorder.finish_foreseeing();
   for (const auto& [request, write, show] : expected) show->results_.foresee_client(write->claim);
   lane_.lookahead.run();
-  for (const auto& [request, write, show] : expected) results::Results::foresee_gaps(write->claim);
+  for (const auto& [request, write, show] : expected) show->results_.foresee_place(write->claim);
 }
 
 bool Tenants::gather_due(UnixMs now) {
