@@ -5,20 +5,11 @@
 #include "tessera/base/prefetch.h"
 
 namespace tessera::inventory {
-namespace {
 
-constexpr uint64_t length_bit(uint32_t length) { return uint64_t{1} << (length - 1); }
-constexpr uint64_t at_least(uint32_t length) { return ~uint64_t{0} << (length - 1); }
-constexpr uint64_t stranding_none(uint32_t party) {
-  return length_bit(party) | at_least(party + 2);
-}
 static_assert(api::kMaxParty + 2 <= kStripSeats);
 
-}  // namespace
-
 FreeSeats::FreeSeats(const Layout& layout, bool free)
-    : layout_(&layout), count_(free ? layout.seat_count : 0), in_order_(layout.strips.size()) {
-  if (layout.unsold.tiers.size() > 1) by_tier_.emplace(layout.strips.size());
+    : layout_(&layout), count_(free ? layout.seat_count : 0), parties_(layout.strips.size()) {
   free_.reserve(layout.strips.size());
   for (const Strip& strip : layout.strips) free_.push_back(free ? bits_of(0, strip.count) : 0);
   for (uint32_t strip = 0; strip < free_.size(); ++strip) index(strip);
@@ -45,14 +36,32 @@ void FreeSeats::for_each_stretch(uint32_t strip, Visit visit) const {
   }
 }
 
-void FreeSeats::index(uint32_t strip) {
+uint64_t FreeSeats::lengths_in(uint32_t strip) const {
   uint64_t lengths = 0;
   for_each_stretch(strip, [&](api::SeatRun stretch) {
-    lengths |= length_bit(stretch.count);
+    lengths |= PartyIndex::length_bit(stretch.count);
     return true;
   });
-  in_order_.set(strip, lengths);
-  if (by_tier_) by_tier_->set(layout_->strips[strip].tier_rank, lengths);
+  return lengths;
+}
+
+void FreeSeats::index(uint32_t strip) {
+  const uint64_t lengths = lengths_in(strip);
+  parties_.set(strip, lengths);
+  if (trees_) index_in_trees(strip, lengths);
+}
+
+[[gnu::noinline]] void FreeSeats::index_in_trees(uint32_t strip, uint64_t lengths) const {
+  trees_->in_order.set(strip, lengths);
+  if (trees_->by_tier) trees_->by_tier->set(layout_->strips[strip].tier_rank, lengths);
+}
+
+const FreeSeats::Trees& FreeSeats::trees() const {
+  if (trees_) return *trees_;
+  trees_ = std::make_unique<Trees>(Trees{MaskTree(free_.size())});
+  if (has_tiers()) trees_->by_tier.emplace(free_.size());
+  for (uint32_t strip = 0; strip < free_.size(); ++strip) index_in_trees(strip, lengths_in(strip));
+  return *trees_;
 }
 
 void FreeSeats::flip(uint32_t strip, api::SeatRun piece) {
@@ -73,7 +82,7 @@ bool FreeSeats::any_range(Filter filter, Visit visit) const {
   do {
     const uint32_t begin = filter.section ? layout_->section_starts[part] : 0;
     const uint32_t end = filter.section ? layout_->section_starts[part + 1] : free_.size();
-    if (visit(filter.tier && by_tier_ ? range_in_tier(begin, end, *filter.tier)
+    if (visit(filter.tier && has_tiers() ? range_in_tier(begin, end, *filter.tier)
                                       : Range{false, begin, end}))
       return true;
   } while (filter.section && (part = layout_->parts[part].next) != 0);
@@ -96,29 +105,32 @@ bool FreeSeats::has_seats(Filter filter) const {
 }
 
 std::optional<uint32_t> FreeSeats::next_strip(Range& range, uint64_t lengths) const {
-  const MaskTree& tree = range.by_tier && by_tier_ ? *by_tier_ : in_order_;
+  const Trees& both = trees();
+  const MaskTree& tree = range.by_tier && both.by_tier ? *both.by_tier : both.in_order;
   const uint32_t at = tree.find(range.begin, range.end, lengths);
   if (at == range.end) return std::nullopt;
   range.begin = at + 1;
   return range.by_tier ? layout_->by_tier[at] : at;
 }
 
-std::optional<uint32_t> FreeSeats::first_strip(uint64_t lengths, Filter filter) const {
-  if (!filter.section && !filter.tier) [[likely]]
-    return in_order_.first(lengths);
+[[gnu::noinline]] std::optional<uint32_t> FreeSeats::first_strip(uint64_t lengths,
+                                                                 Filter filter) const {
   std::optional<uint32_t> strip;
   any_range(filter, [&](Range range) { return (strip = next_strip(range, lengths)).has_value(); });
   return strip;
 }
 
 std::optional<api::SeatNumber> FreeSeats::best(uint32_t count, Filter filter) const {
-  for (const uint64_t lengths : {stranding_none(count), length_bit(count + 1)}) {
-    const std::optional<uint32_t> strip = first_strip(lengths, filter);
+  const bool is_common = !filter.section && !filter.tier && count <= PartyIndex::kMostParty;
+  for (size_t choice = 0; choice < 2; ++choice) {
+    const uint64_t lengths = PartyIndex::choices_of(count)[choice];
+    const std::optional<uint32_t> strip =
+        is_common ? parties_.first(count, choice) : first_strip(lengths, filter);
     if (!strip) continue;
     api::SeatNumber first = 0;
     for_each_stretch(*strip, [&](api::SeatRun stretch) {
       first = stretch.first;
-      return (length_bit(stretch.count) & lengths) == 0;
+      return (PartyIndex::length_bit(stretch.count) & lengths) == 0;
     });
     return first;
   }
@@ -126,14 +138,14 @@ std::optional<api::SeatNumber> FreeSeats::best(uint32_t count, Filter filter) co
 }
 
 std::optional<uint32_t> FreeSeats::first_room_for(uint32_t count, Filter filter) const {
-  return first_strip(at_least(count), filter);
+  return first_strip(PartyIndex::at_least(count), filter);
 }
 
 api::SeatRuns FreeSeats::lowest(uint32_t count, Filter filter) const {
   api::SeatRuns seats;
   any_range(filter, [&](Range range) {
     while (count > 0) {
-      const std::optional<uint32_t> strip = next_strip(range, at_least(1));
+      const std::optional<uint32_t> strip = next_strip(range, PartyIndex::at_least(1));
       if (!strip) break;
       for_each_stretch(*strip, [&](api::SeatRun stretch) {
         stretch.count = std::min(stretch.count, count);
@@ -147,20 +159,18 @@ api::SeatRuns FreeSeats::lowest(uint32_t count, Filter filter) const {
   return seats;
 }
 
-MaskTree::Descent FreeSeats::start_search(uint32_t count) const {
-  return in_order_.start(stranding_none(count));
-}
-
-std::optional<api::SeatNumber> FreeSeats::step_search(MaskTree::Descent& search) const {
-  const std::optional<uint32_t> strip = in_order_.step(search);
-  if (!strip) return std::nullopt;
-  return layout_->strips[*strip].first;
+std::optional<uint32_t> FreeSeats::guess_strip(uint32_t count) const {
+  if (count - 1 >= PartyIndex::kMostParty) return std::nullopt;
+  const std::optional<uint32_t> strip = parties_.first(count, 0);
+  return strip ? strip : parties_.first(count, 1);
 }
 
 void FreeSeats::prefetch_flip(uint32_t strip) const {
   prefetch(&free_[strip]);
-  in_order_.prefetch_set(strip);
-  if (by_tier_) by_tier_->prefetch_set(layout_->strips[strip].tier_rank);
+  parties_.prefetch_set(strip);
+  if (!trees_) return;
+  trees_->in_order.prefetch_set(strip);
+  if (trees_->by_tier) trees_->by_tier->prefetch_set(layout_->strips[strip].tier_rank);
 }
 
 }  // namespace tessera::inventory

@@ -2,13 +2,16 @@
 
 #include "tessera/tickets/inventory/layout.h"
 #include "tessera/tickets/inventory/mask_tree.h"
+#include "tessera/tickets/inventory/party_index.h"
 
 namespace tessera::inventory {
 
 // Which seats are free, indexed so that a search costs the same however many have gone.
 //
 // A stretch is a maximal run of free, adjoining seats. Each strip has a mask of the lengths of the
-// stretches that start in it, and trees over those masks find the first strip with a useful length.
+// stretches that start in it, and indexes over those masks find the first strip with a useful length.
+// A PartyIndex serves small parties that take any seats. The trees for all other searches cost more
+// to keep up, so an event gets them at its first such search.
 class FreeSeats {
  public:
   struct Filter {
@@ -34,9 +37,9 @@ class FreeSeats {
   // The lowest-numbered free seats: `count` of them, or all if there are fewer.
   [[nodiscard]] api::SeatRuns lowest(uint32_t count, Filter filter) const;
 
-  // For Lookahead: the search of best() without a filter. It ends with a seat near the best.
-  [[nodiscard]] MaskTree::Descent start_search(uint32_t count) const;
-  std::optional<api::SeatNumber> step_search(MaskTree::Descent& search) const;
+  // For Lookahead: the strip in which best() would look without a filter, if that is quick to tell.
+  void prefetch_guess() const { parties_.prefetch_top(); }
+  [[nodiscard]] std::optional<uint32_t> guess_strip(uint32_t count) const;
   void prefetch_flip(uint32_t strip) const;
 
  private:
@@ -47,6 +50,14 @@ class FreeSeats {
     uint32_t end;
   };
 
+  struct Trees {
+    MaskTree in_order;
+    std::optional<MaskTree> by_tier;  // Only with several tiers.
+  };
+
+  [[nodiscard]] bool has_tiers() const { return layout_->unsold.tiers.size() > 1; }
+  // Makes them if there are none.
+  [[nodiscard]] const Trees& trees() const;
   // Calls visit(range) for each part of the section, or once without one, until it returns true.
   template <class Visit>
   bool any_range(Filter filter, Visit visit) const;
@@ -60,13 +71,15 @@ class FreeSeats {
   template <class Visit>
   void for_each_stretch(uint32_t strip, Visit visit) const;
   [[nodiscard]] bool continues(uint32_t strip) const;
+  [[nodiscard]] uint64_t lengths_in(uint32_t strip) const;
   void index(uint32_t strip);
+  void index_in_trees(uint32_t strip, uint64_t lengths) const;
 
   const Layout* layout_;
   uint32_t count_;
   std::vector<uint64_t> free_;
-  MaskTree in_order_;
-  std::optional<MaskTree> by_tier_;  // Only with several tiers.
+  PartyIndex parties_;
+  mutable std::unique_ptr<Trees> trees_;
 };
 
 }  // namespace tessera::inventory

@@ -88,10 +88,16 @@ void Lookahead::run_expiries(UnixMs now, size_t each) {
 }
 
 void Lookahead::start(Opening& opening) {
-  const EventState& state = opening.event->state();
-  if (opening.party > state.stock().free_seats().count()) return;
-  if (opening.party > 0) opening.search = state.stock().free_seats().start_search(opening.party);
+  const FreeSeats& free = opening.event->state().stock().free_seats();
+  if (opening.party > free.count()) return void(opening.party = 0);
+  free.prefetch_guess();
   prefetch_grant(*opening.event, opening.buyer);
+}
+
+void Lookahead::finish(const Opening& opening) {
+  const Stock& stock = opening.event->state().stock();
+  if (const auto strip = stock.free_seats().guess_strip(opening.party))
+    stock.prefetch_strip(*strip);
 }
 
 void Lookahead::start(const Claim& claim) {
@@ -131,17 +137,6 @@ void Lookahead::finish(const Closing& closing) {
   if (!hold.places.seats.empty()) state.stock().prefetch_seat(hold.places.seats[0].first);
 }
 
-// Takes every search one level down, and keeps those that have further to go.
-[[gnu::flatten]] void Lookahead::search() {
-  std::erase_if(openings_, [](Opening& opening) {
-    if (opening.search.wanted == 0) return true;
-    const Stock& stock = opening.event->state().stock();
-    const std::optional<api::SeatNumber> near = stock.free_seats().step_search(opening.search);
-    if (near) stock.prefetch_seat(*near);
-    return near.has_value();
-  });
-}
-
 [[gnu::noinline]] void Lookahead::run() {
   cipher_.decipher(holds_);
   for (size_t i = 0; i < holds_.size(); ++i) closings_[i].number = holds_[i].value;
@@ -154,11 +149,10 @@ void Lookahead::finish(const Closing& closing) {
   for (const Claim& claim : claims_) start(claim);
   for (Opening& opening : openings_) start(opening);
   for (Closing& closing : closings_) fetch_hold(closing);
-  search();
   for (const Claim& claim : claims_) finish(claim);
-  search();
+  for (const Opening& opening : openings_) finish(opening);
   for (const Closing& closing : closings_) finish(closing);
-  while (!openings_.empty()) search();
+  openings_.clear();
   claims_.clear();
   closings_.clear();
 }

@@ -40,7 +40,6 @@ class Lookahead {
     const Event* event = nullptr;
     api::BuyerId buyer = 0;
     uint32_t party = 0;  // For a search of the whole event.
-    MaskTree::Descent search;
   };
   // One that names its seats. In a rush most find them taken, and then touch little else.
   struct Claim {
@@ -60,12 +59,12 @@ class Lookahead {
   // Of a package that is closing.
   void add_parts(const EventState& series, HoldNumber hold);
   static void start(Opening& opening);
+  static void finish(const Opening& opening);
   static void start(const Claim& claim);
   static void finish(const Claim& claim);
   static void start(Closing& closing);
   static void fetch_hold(Closing& closing);
   static void finish(const Closing& closing);
-  void search();
 
   const HoldCipher& cipher_;
   // Each holds at most one batch.

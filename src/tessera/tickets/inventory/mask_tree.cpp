@@ -68,27 +68,6 @@ uint32_t MaskTree::find(uint32_t begin, uint32_t end, uint64_t wanted) const {
   return std::min(at, end);
 }
 
-std::optional<uint32_t> MaskTree::first(uint64_t wanted) const {
-  if ((root_ & wanted) == 0) return std::nullopt;
-  uint32_t at = 0;
-  for (size_t level = level_starts_.size(); level-- > 0;)
-    at = at * kFanOut + std::countr_zero(matches(level, at, wanted));
-  return at;
-}
-
-MaskTree::Descent MaskTree::start(uint64_t wanted) const {
-  prefetch(nodes_.data() + level_starts_.back());
-  return {root_ & wanted, static_cast<uint32_t>(level_starts_.size() - 1)};
-}
-
-std::optional<uint32_t> MaskTree::step(Descent& descent) const {
-  const uint32_t found = matches(descent.level, descent.node, descent.wanted);
-  descent.node = descent.node * kFanOut + std::countr_zero(found);
-  if (descent.level == 0) return descent.node;
-  prefetch(&nodes_[level_starts_[--descent.level] + descent.node]);
-  return std::nullopt;
-}
-
 void MaskTree::prefetch_set(uint32_t at) const {
   // The levels above these two are a few lines, which every change of the event uses.
   prefetch(&nodes_[at / kFanOut]);

@@ -3,7 +3,6 @@
 #include <array>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 namespace tessera::inventory {
@@ -18,18 +17,6 @@ class MaskTree {
   void set(uint32_t at, uint64_t mask);
   // The first place in [begin, end) whose mask shares a bit with `wanted`, or `end`.
   [[nodiscard]] uint32_t find(uint32_t begin, uint32_t end, uint64_t wanted) const;
-  // The same for the whole array.
-  [[nodiscard]] std::optional<uint32_t> first(uint64_t wanted) const;
-
-  // A search of the whole array that takes one level at a time, and prefetches the next.
-  struct Descent {
-    uint64_t wanted = 0;  // 0 once there is nothing to find.
-    uint32_t level = 0;
-    uint32_t node = 0;
-  };
-  [[nodiscard]] Descent start(uint64_t wanted) const;
-  // Gives the place on reaching it.
-  std::optional<uint32_t> step(Descent& descent) const;
   void prefetch_set(uint32_t at) const;
 
  private:

@@ -207,9 +207,7 @@ api::SeatMap Stock::map_for(ChannelId channel) const {
   return map;
 }
 
-void Stock::prefetch_seat(api::SeatNumber seat) const {
-  // At worst a neighbour of the seat's strip, which nearly always shares its cache lines.
-  const uint32_t strip = layout_->strip_near[seat / Layout::kNearSeats];
+void Stock::prefetch_seat(api::SeatNumber seat, uint32_t strip) const {
   const Strip& shape = layout_->strips[strip];
   prefetch_state(seat);
   if (homes_) prefetch(&homes_->seats[seat]);

@@ -94,7 +94,11 @@ class Stock {
 
   // For a known seat: what is_taken reads, and what moving it would touch.
   void prefetch_state(api::SeatNumber seat) const { prefetch(&states_[seat / kStatesPerWord]); }
-  void prefetch_seat(api::SeatNumber seat) const;
+  void prefetch_seat(api::SeatNumber seat) const {
+    // At worst a neighbour of the seat's strip, which nearly always shares its cache lines.
+    prefetch_seat(seat, layout_->strip_near[seat / Layout::kNearSeats]);
+  }
+  void prefetch_strip(uint32_t strip) const { prefetch_seat(layout_->strips[strip].first, strip); }
 
  private:
   // A channel, plus kBlocked for a blocked seat.
@@ -116,6 +120,7 @@ class Stock {
     return homes_ ? homes_->seats[seat] : 0;
   }
   Homes& homes();
+  void prefetch_seat(api::SeatNumber seat, uint32_t strip) const;
   // Calls visit(run) for each run of seats with one home and one state. It may change that run.
   template <class Visit>
   void for_each_alike(api::SeatRun seats, Visit visit) const;

@@ -10,8 +10,10 @@ namespace {
 // The range that holds `counter`, or the end.
 auto find_gap(std::vector<Gaps::Range>& ranges, uint64_t counter) {
   // Most late requests are only just late, and old gaps are out of the cache.
-  const bool newest = !ranges.empty() && ranges.back().first <= counter;
-  const auto gap = std::partition_point(newest ? ranges.end() - 1 : ranges.begin(), ranges.end(),
+  constexpr ptrdiff_t kNewest = 8;
+  const auto newest = ranges.end() - std::min(kNewest, std::ssize(ranges));
+  const bool just_late = newest != ranges.end() && newest->first <= counter;
+  const auto gap = std::partition_point(just_late ? newest : ranges.begin(), ranges.end(),
                                         [&](const auto& range) { return range.last < counter; });
   return gap != ranges.end() && gap->first <= counter ? gap : ranges.end();
 }
