@@ -118,13 +118,14 @@ class Batcher {
       : service_(service), entry_(entry), applied_(applied) {}
 
   void add_body(wire::CoreReader& reader, BodyAnswers& answers) {
-    for (uint16_t number = 0; reader.next(requests_[count_]); ++number) {
+    for (uint16_t number = 0; reader.next(requests_[count_], digests_); ++number) {
       origins_[count_] = {&answers, number};
       if (++count_ == kBatchRequests) run();
     }
   }
 
   void run() {
+    digests_.finish();
     service_.expect(std::span(requests_).first(count_));
     for (size_t i = 0; i < count_; ++i) {
       const auto [answers, number] = origins_[i];
@@ -155,6 +156,7 @@ class Batcher {
   std::array<Request, kBatchRequests> requests_;
   std::array<std::pair<BodyAnswers*, uint16_t>, kBatchRequests> origins_;
   size_t count_ = 0;
+  wire::PayloadDigests digests_;
   WriteCollector writes_;
 };
 
@@ -170,15 +172,20 @@ void Answers::fetch() {
 
 AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, uint64_t answered_here) {
   AppliedEntry applied{.bodies = std::vector<BodyAnswers>(entry->held.size())};
-  for (const auto& body : entry->held) {
-    // Another core wrote it. Past its start, the processor sees the pattern by itself.
-    const ByteView core = body->content.core();
-    prefetch(core.data(), std::min(core.size(), kKiB));
-  }
+  // Another core wrote the bodies, so each is loaded while the one before it is applied. Past the
+  // start of a long one, the processor sees the pattern by itself.
+  const auto load = [&](size_t body) {
+    if (body + 1 < entry->held.size()) prefetch(entry->held[body + 1].get(), sizeof(bodies::Body));
+    if (body >= entry->held.size()) return;
+    const ByteView core = entry->held[body]->content.core();
+    prefetch(core.data(), std::min(core.size(), 4 * kKiB));
+  };
+  load(0);
   service.begin_entry(
       {entry->index, entry->time, entry->stepped(), entry->format(), entry->doubt_ms});
   Batcher batcher(service, *entry, applied);
   for (size_t i = 0; i < entry->held.size(); ++i) {
+    load(i + 1);
     BodyAnswers& answers = applied.bodies[i];
     wire::CoreReader reader(entry->held[i]->content.core(), entry->bodies[i].origin.from_operator,
                             entry->format());

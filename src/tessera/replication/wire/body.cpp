@@ -18,6 +18,8 @@ constexpr uint8_t kOwnClient = 4;
 constexpr uint8_t kPayloadDigest = 8;
 constexpr uint8_t kNewId = 16;  // It then needs no checksum of its payload.
 constexpr uint8_t kAllFlags = kOwnClient | kPayloadDigest | kNewId;
+// Of the payloads that are hashed together.
+constexpr size_t kUsualCount = 64;
 
 }  // namespace
 
@@ -113,7 +115,6 @@ void BodyBuilder::clear() {
 }
 
 void BodyBuilder::fill_in_digests() {
-  constexpr size_t kUsualCount = 64;
   absl::InlinedVector<Digest, kUsualCount> digests(lent_.size());
   digests_of(lent_, digests);
   for (size_t i = 0; i < digests.size(); ++i)
@@ -169,11 +170,28 @@ bool CoreReader::well_formed(const Packed& packed) {
   return reader.valid_ && reader.reader_.done() && extra_size == packed.extra.size();
 }
 
-[[gnu::flatten]] bool CoreReader::next(Request& request) {
+void PayloadDigests::finish() {
+  if (waiting_.empty()) return;
+  absl::InlinedVector<ByteView, kUsualCount> payloads;
+  for (const Request* request : waiting_) payloads.push_back(request->payload);
+  absl::InlinedVector<Digest, kUsualCount> digests(payloads.size());
+  digests_of(payloads, digests);
+  for (size_t i = 0; i < digests.size(); ++i) waiting_[i]->payload_digest = digests[i];
+  waiting_.clear();
+}
+
+bool CoreReader::next(Request& request) {
+  PayloadDigests digests;
+  const bool found = next(request, digests);
+  digests.finish();
+  return found;
+}
+
+[[gnu::flatten]] bool CoreReader::next(Request& request, PayloadDigests& digests) {
   if (!valid_ || taken_ == header_.requests) return false;
   const uint8_t first = parse(request);
-  if (!request.payload.empty()) {
-    if ((first & kPayloadDigest) != 0) request.payload_digest = digest_of(request.payload);
+  if (valid_ && !request.payload.empty()) [[unlikely]] {
+    if ((first & kPayloadDigest) != 0) digests.add(request);
     request.payload_checksum = checksum_of(request.payload);
   }
   return valid_;

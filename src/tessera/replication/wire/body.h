@@ -121,6 +121,17 @@ class BodyBuilder {
   std::unique_ptr<Compressor> compressor_;
 };
 
+// Hashes the kept payloads of several requests side by side, which is quicker than one by one.
+class PayloadDigests {
+ public:
+  // The request must stay where it is until `finish`, which sets its digest.
+  void add(Request& request) { waiting_.push_back(&request); }
+  void finish();
+
+ private:
+  std::vector<Request*> waiting_;
+};
+
 // Walks a core's requests. It stops at the first malformed one, on every replica alike.
 class CoreReader {
  public:
@@ -130,6 +141,8 @@ class CoreReader {
   [[nodiscard]] bool valid() const { return valid_; }
   [[nodiscard]] const CoreHeader& header() const { return header_; }
   [[nodiscard]] bool next(Request& request);
+  // The same, but a kept payload's digest is left to `digests`.
+  [[nodiscard]] bool next(Request& request, PayloadDigests& digests);
 
   // Whether they would leave the requests after them in a body intact.
   [[nodiscard]] static bool well_formed(const Packed& packed);

@@ -34,10 +34,12 @@ class StableVector {
 
  private:
   static constexpr uint64_t kFirstChunk = 16;
-  static size_t chunk_of(uint32_t at) {
-    return std::bit_width((at + kFirstChunk) / (2 * kFirstChunk));
+  // With kFirstChunk added, a place's highest bit names its chunk, and the others are its offset.
+  static size_t highest_bit_of(uint32_t at) { return 63 ^ std::countl_zero(at + kFirstChunk); }
+  static size_t chunk_of(uint32_t at) { return highest_bit_of(at) - highest_bit_of(0); }
+  static size_t offset_of(uint32_t at) {
+    return (at + kFirstChunk) ^ uint64_t{1} << highest_bit_of(at);
   }
-  static size_t offset_of(uint32_t at) { return at + kFirstChunk - (kFirstChunk << chunk_of(at)); }
 
   uint32_t size_ = 0;
   std::vector<std::vector<T>> chunks_;

@@ -1,5 +1,9 @@
 #include "tessera/tickets/results/recorder.h"
 
+// A call would cost as much as hashing a result.
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 namespace tessera::results {
 namespace {
 
@@ -68,8 +72,10 @@ void Recorder::add_to_digest(const Caller& caller, uint64_t counter, const Outco
     // The factor is odd, so a difference in any one word changes the seed.
     constexpr uint64_t kFactor = 0x9e3779b97f4a7c15;
     uint64_t seed = 0;
+#pragma GCC unroll 7
     for (const uint64_t word : std::span(words).first<7>()) seed = seed * kFactor + word;
-    digest_.value = digest_.value * kFactor + checksum_of(outcome.result, seed).value;
+    digest_.value = digest_.value * kFactor +
+                    XXH3_64bits_withSeed(outcome.result.data(), outcome.result.size(), seed);
     return;
   }
   words.back() = checksum_of(outcome.result).value;
