@@ -85,5 +85,25 @@ TEST(Keepers, AreAMajorityDrawnByTheShares) {
   for (ReplicaId id = 0; id < 5; ++id) EXPECT_NEAR(kept[id], 10 * shares[id], shares[id] / 4.0);
 }
 
+TEST(PayloadDigests, AreTheSameTogetherAsOneByOne) {
+  const std::array<size_t, 6> sizes{1000, 0, 1, 64, 1000, kMaxPayloadBytes};
+  BodyBuilder builder({1, 1});
+  for (uint8_t i = 0; const size_t size : sizes)
+    builder.add(RequestKind::kKeptPayload, 1, {{1, 1}, 1}, bytes_of("buy"), Bytes(size, ++i));
+  const BuiltBody body = builder.finish();
+  CoreReader together(body.bytes, /*from_operator=*/false);
+  PayloadDigests digests;
+  std::array<Request, sizes.size()> requests;
+  for (Request& request : requests) ASSERT_TRUE(together.next(request, digests));
+  digests.finish();
+  CoreReader one_by_one(body.bytes, /*from_operator=*/false);
+  for (const Request& request : requests) {
+    Request alone;
+    ASSERT_TRUE(one_by_one.next(alone));
+    EXPECT_EQ(alone.payload_digest, alone.payload.empty() ? Digest{} : digest_of(alone.payload));
+    EXPECT_EQ(request.payload_digest, alone.payload_digest);
+  }
+}
+
 }  // namespace
 }  // namespace tessera::wire

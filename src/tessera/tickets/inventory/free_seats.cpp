@@ -83,7 +83,7 @@ bool FreeSeats::any_range(Filter filter, Visit visit) const {
     const uint32_t begin = filter.section ? layout_->section_starts[part] : 0;
     const uint32_t end = filter.section ? layout_->section_starts[part + 1] : free_.size();
     if (visit(filter.tier && has_tiers() ? range_in_tier(begin, end, *filter.tier)
-                                      : Range{false, begin, end}))
+                                         : Range{false, begin, end}))
       return true;
   } while (filter.section && (part = layout_->parts[part].next) != 0);
   return false;

@@ -9,9 +9,9 @@ namespace tessera::inventory {
 // Which seats are free, indexed so that a search costs the same however many have gone.
 //
 // A stretch is a maximal run of free, adjoining seats. Each strip has a mask of the lengths of the
-// stretches that start in it, and indexes over those masks find the first strip with a useful length.
-// A PartyIndex serves small parties that take any seats. The trees for all other searches cost more
-// to keep up, so an event gets them at its first such search.
+// stretches that start in it, and indexes over those masks find the first strip with a useful
+// length. A PartyIndex serves small parties that take any seats. The trees for all other searches
+// cost more to keep up, so an event gets them at its first such search.
 class FreeSeats {
  public:
   struct Filter {

@@ -195,7 +195,8 @@ void Results::keep(const Claim& claim, Stamp stamp, ByteView result) {
   const Caller caller{event_, claim.caller};
   const Outcome outcome{stamp, claim.content, result};
   if (Client* const client = claim.client) {
-    recorder_->periods_[recorder_->open_]->add(caller, client->hint, client->seen, claim.counter, outcome);
+    recorder_->periods_[recorder_->open_]->add(caller, client->hint, client->seen, claim.counter,
+                                               outcome);
     client->seen.add(claim.counter);
     callers_.whole.note(caller.client);
   } else {
@@ -409,8 +410,7 @@ void Results::sweep() {
   const bool too_many = recorder.resident_clients_ > recorder.limits_.max_resident;
   recorder.resident_clients_ -= callers_.clients.erase_if([&](const Client& client) {
     return (too_many || recorder.age_s_ - client.last_used_s >= recorder.limits_.idle_s) &&
-           !recorder.periods_[0]->has(client.hint) &&
-           !recorder.periods_[1]->has(client.hint);
+           !recorder.periods_[0]->has(client.hint) && !recorder.periods_[1]->has(client.hint);
   });
   ++recorder.client_moves_;
 }
