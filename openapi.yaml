@@ -1417,6 +1417,8 @@ paths:
                               bytes_per_s: {type: integer}
                               pinned: {type: boolean}
                               moving_to: {type: integer}
+                              waiting: {type: integer, description: "The length of its waiting list, or of all its dates' lists"}
+                        frozen: {type: array, items: {type: string}, description: Up to ten events whose holds are frozen}
                         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
         default: {$ref: "#/components/responses/Problem"}
 

@@ -7,6 +7,7 @@ and the client: see docs/web-clients.md.
 """
 
 import os
+import signal
 import sys
 import threading
 import time
@@ -108,6 +109,7 @@ def main(name: str) -> None:
 
 
 if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
     try:
         main(sys.argv[1])
     except tessera.TesseraError as problem:

@@ -28,20 +28,31 @@ api::BuyerId buyer_of(const ListFlags& flags) {
   return json::parse_decimal(flags.buyer, "the buyer");
 }
 
+void show_entry(SaleSession& session, api::Command command) {
+  json::Object entry = session.to_json(session.call(std::move(command)));
+  // It is the log's, but a person would take it for the place in line.
+  if (!session.wants_json()) entry.stable_erase("position");
+  session.print(entry);
+}
+
 void join(SaleSession& session, const ListFlags& flags) {
   json::Object request = flags.places.to_json();
   flags.best.put_into(request);
   request["buyer"] = flags.buyer;
   const json::Value value = std::move(request);
   json::Fields fields(value);
-  session.run(json::read_join(fields, session.index()));
+  show_entry(session, json::read_join(fields, session.index()));
 }
 
-// With --json, each item of the page is a line.
+// Each item of the page is a line of JSON, or a row of a table, which has no room for the places.
 void print_items(SaleSession& session, const client::Reply& page, std::string_view name) {
-  const json::Object all = session.to_json(page);
-  if (!session.wants_json()) return session.print(json::Object{{name, all.at(name)}});
-  for (const json::Value& item : all.at(name).as_array()) session.print(item.as_object());
+  json::Object all = session.to_json(page);
+  for (json::Value& item : all.at(name).as_array()) {
+    if (session.wants_json()) session.print(item.as_object());
+    for (const char* nested : {"seats", "standing", "wanted"})
+      item.as_object().stable_erase(nested);
+  }
+  if (!session.wants_json()) session.print(json::Object{{name, all.at(name)}});
 }
 
 using OnPage = std::function<void(const client::Reply&)>;
@@ -145,11 +156,11 @@ void add_waiting_list_commands(CLI::App& app) {
   flags->places.add_standing_to(joining, "Standing places, in place of --best");
   add_buyer(add("leave", "Take a buyer out of line, and release any offer", kKeyed, KeyKind::kSale,
                 [](SaleSession& session, const ListFlags& given) {
-                  session.run(api::LeaveList{buyer_of(given)});
+                  show_entry(session, api::LeaveList{buyer_of(given)});
                 }));
   add_buyer(add("entry", "Show a buyer's place in line, or offer", kPlain, KeyKind::kSale,
                 [](SaleSession& session, const ListFlags& given) {
-                  session.run(api::ReadListEntry{buyer_of(given)});
+                  show_entry(session, api::ReadListEntry{buyer_of(given)});
                 }));
 
   CLI::App& offers =

@@ -61,13 +61,25 @@ void write_status(json::Object& out, const admin::Status& status) {
   if (status.timing) write_timing(out, *status.timing, report.waits);
 }
 
+void write_events(json::Object& out, const admin::Status& leader) {
+  json::write_load(out, leader.load);
+  for (const auto& [event, waiting] : leader.notes.lists) {
+    for (json::Value& hot : out.at("hottest").as_array()) {
+      if (json::parse_event(hot.at("event").as_string()) == event)
+        hot.as_object()["waiting"] = waiting;
+    }
+  }
+  json::Array& frozen = out["frozen"].emplace_array();
+  for (const api::EventId event : leader.notes.frozen) frozen.emplace_back(json::event_text(event));
+}
+
 // `statuses` starts with this group's, and loses them.
 void write_group(json::Object& out, GroupId group_id, const config::Group& group,
                  admin::Asked asked, std::span<const admin::Answered<admin::Status>>& statuses) {
   size_t id = 0;
   Term newest{};
   json::Value leader;
-  const api::GroupLoad* load = nullptr;
+  const admin::Status* leading = nullptr;
   json::put_objects(out, "replicas", group.names, [&](json::Object& item, const std::string& name) {
     const auto& status = statuses[id].value;
     item["replica"] = id;
@@ -80,12 +92,12 @@ void write_group(json::Object& out, GroupId group_id, const config::Group& group
     if (status && status->report.role == tessera::Role::kLeader && status->report.term > newest) {
       newest = status->report.term;
       leader = id;
-      load = &status->load;
+      leading = &*status;
     }
     ++id;
   });
   out["leader"] = leader;
-  if (load != nullptr) json::write_load(out, *load);
+  if (leading != nullptr) write_events(out, *leading);
   if (group.retired) out["state"] = name_of(api::GroupState::kRetired);
   statuses = statuses.subspan(id);
 }

@@ -76,12 +76,27 @@ struct Timing {
   using Growable = void;
   AnswerWaits waits;        // Of the calls that this replica has answered.
   uint64_t stopped_us = 0;  // See server::StopMeter.
+  bool operator==(const Timing&) const = default;
 };
 // The first log format in which a status has it.
 constexpr uint8_t kTimingFormat = 6;
 
+// Both are empty before format 6, which brings lists and freezes.
+struct EventNotes {
+  using Growable = void;
+  struct List {
+    api::EventId event = 0;  // A series stands for all its dates.
+    uint64_t waiting = 0;
+    bool operator==(const List&) const = default;
+  };
+  std::vector<List> lists;           // Of the group's hottest events.
+  std::vector<api::EventId> frozen;  // The first few whose holds an operator has frozen.
+  bool operator==(const EventNotes&) const = default;
+};
+
 struct Status {
   using Growable = void;
+  static constexpr size_t kFirstFields = 18;
   Run run;  // Counters start again when it changes.
   Incarnation incarnation = Incarnation::kNone;
   replica::Report report;
@@ -101,6 +116,7 @@ struct Status {
   std::string key_problem;      // Why it has not taken a key's file as that now stands.
   Generation generation{};
   std::optional<Timing> timing;
+  EventNotes notes;
 };
 
 struct StateDigest {

@@ -45,6 +45,7 @@ struct OperatorHandler::Gauge {
   std::mutex mutex;
   api::GroupLoad load;
   admin::Sales sales;
+  admin::EventNotes notes;
   SalesTally tally;  // The apply thread's alone.
   std::atomic<bool> backup = false;
   std::atomic<bool> asked = false;
@@ -74,6 +75,7 @@ void OperatorHandler::tidy(Instant now) {
     const admin::Sales sales = gauge->tally.step(custody.holdings().tenants);
     const std::lock_guard lock(gauge->mutex);
     gauge->sales = sales;
+    gauge->notes = gauge->tally.notes_for(load);
     gauge->load = std::move(load);
     gauge->backup = custody.has_backup();
     gauge->asked = false;
@@ -109,6 +111,7 @@ admin::Status OperatorHandler::status() const {
   const std::lock_guard lock(gauge_->mutex);
   status.load = gauge_->load;
   status.sales = gauge_->sales;
+  status.notes = gauge_->notes;
   return status;
 }
 

@@ -2,6 +2,9 @@
 
 #include <pthread.h>
 
+#include <random>
+#include <utility>
+
 #include "tessera/host/os/clock.h"
 #include "tessera/host/os/random.h"
 
@@ -9,7 +12,7 @@ namespace tessera::server {
 namespace {
 
 constexpr Duration kSamplingLasts = 5s;
-// Fifty samples a second give the share of the last five seconds to within a few points.
+// Fifty samples a second give the share of the last five seconds to within about ten points.
 constexpr Duration kMeanNap = 20ms;
 // A kernel with a free processor wakes a thread in a tenth of this.
 constexpr Duration kLate = 1ms;
@@ -26,15 +29,15 @@ void StopMeter::keep_sampling() {
 
 void StopMeter::sample(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "stop-meter");
+  std::minstd_rand random(os::draw());
+  std::exponential_distribution<double> nap_us(1.0 / kMeanNap.count());
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return os::now() < until_; }) &&
          !stop.stop_requested()) {
-    const Instant began = os::now();
-    // At random, so that no rhythm of stops, such as a throttle's, can hide between the samples.
-    const Instant due = began + kMeanNap / 2 + Duration(os::draw() % kMeanNap.count());
+    const Instant due = os::now() + Duration(static_cast<int64_t>(nap_us(random)));
     changed_.wait_until(lock, stop, due, [] { return false; });
-    const Instant woke = os::now();
-    if (woke > due + kLate) stopped_ = stopped() + (woke - began);
+    const Duration late = os::now() - due;
+    if (late > kLate) stopped_ = stopped() + kMeanNap + late;
   }
 }
 

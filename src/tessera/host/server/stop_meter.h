@@ -11,9 +11,10 @@ namespace tessera::server {
 // Estimates how long this process has stood still: stopped, throttled, or without a processor. The
 // replica's own times miss that, since a datagram's wait begins only when the replica reads it.
 //
-// A thread naps for random times. Each waking is a sample: if it is late, the process stood still
-// at that moment, and the whole nap counts as stopped. So a process that stops for 60% of the time
-// gets about that share, whether its stops last for milliseconds or for seconds.
+// A thread naps for exponentially distributed times, so its wakings are samples that no rhythm of
+// stops can evade. One that is late has met a stop. It counts for the mean nap, as any sample does,
+// and for its lateness, in which no sample could be taken. On average that sums to the stops' true
+// length, whether they last for milliseconds or for seconds.
 class StopMeter {
  public:
   StopMeter();

@@ -26,6 +26,7 @@ struct AnswerWaits {
     counts.resize(std::max(counts.size(), bucket + 1));
     counts[bucket] += calls;
   }
+  bool operator==(const AnswerWaits&) const = default;
 };
 
 }  // namespace tessera

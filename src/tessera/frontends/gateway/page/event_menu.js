@@ -4,6 +4,7 @@ import {$, setOptions} from './view.js';
 
 export class EventMenu {
   #events = [];
+  #names = new Map();  // Also those of series, which the menu leaves out.
 
   // The ID of the tab's event, or null. Only the clerk changes it, once there is one.
   get chosen() {
@@ -21,16 +22,17 @@ export class EventMenu {
   }
 
   nameOf(id) {
-    return this.#events.find(({event}) => event === id)?.name ?? id;
+    return this.#names.get(id) ?? id;
   }
 
   // Any event may have been renamed or archived, so this reads them all.
   async read(signal) {
     const events = [];
     for (let page, after = 'evt_0'; (page = await get(`events?after=${after}`, signal)).next; after = page.next) {
-      events.push(...page.events.filter((event) => !event.is_series));  // Its dates have the seats.
+      events.push(...page.events);
     }
-    this.#events = events;
+    this.#names = new Map(events.map(({event, name}) => [event, name]));
+    this.#events = events.filter((event) => !event.is_series);  // Its dates have the seats.
     this.#show();
   }
 

@@ -59,11 +59,12 @@ function showHottest(groups, nameOf) {
 const trouble = (level, name, reason) => element('li', level, element('b', '', name), ` ${reason}.`);
 
 // What callers feel comes first.
-function troublesIn(groups, warning) {
+function troublesIn(groups, warning, nameOf) {
   return [
     ...groups.filter(({verdict}) => verdict.reason).map(({group, verdict}) => trouble('bad', `Group ${group} is ${verdict.word}:`, verdict.reason)),
     ...groups.flatMap(({group, replicas}) => replicas.filter(({reasons}) => reasons.length > 0).map(
         ({replica, address, reasons}) => trouble('warn', `g${group}-r${replica} at ${address}:`, reasons.join('; ')))),
+    ...groups.flatMap(({frozen = []}) => frozen.map((event) => trouble('warn', `${nameOf(event)}:`, 'its holds are frozen, so none expires until you thaw them'))),
     ...warning ? [trouble('warn', 'Gateway:', warning)] : [],
   ];
 }
@@ -103,7 +104,7 @@ export async function watchCluster(nameOf, signal, onFirst) {
     }
     $('groups').replaceChildren(...groups.map(({group}) => cards.get(group).element));
     showHottest(groups, nameOf);
-    showTroubles(troublesIn(groups, cluster.warning), first ? 'Measuring…' : 'Every replica is ready, and keeps up.');
+    showTroubles(troublesIn(groups, cluster.warning, nameOf), first ? 'Measuring…' : 'Every replica is ready, and keeps up.');
     const untimed = groups.some(({replicas}) => replicas.some(({ready, waits}) => ready && !waits));
     $('cluster-note').textContent = untimed ? 'Waits and stalls show only after "tessera upgrade finish".' : '';
     $('overview').dataset.stale = '';
