@@ -1,4 +1,4 @@
-// Holds that an operator has frozen.
+// What an operator can do for live holds while nobody can pay.
 #include "tickets/inventory/rig.h"
 
 namespace tessera::inventory {
@@ -51,6 +51,24 @@ TEST_F(Freezing, AFrozenHoldIsExtendedAndBoughtAsEver) {
   EXPECT_EQ(get<Extended>(Extend{held.hold, 9000}).expires_in_ms, 1500);
   wait(10'000);
   EXPECT_EQ(buy(held).order, 1);
+}
+
+TEST_F(Freezing, ARaisedCapReachesLiveHoldsAndALoweredOneDoesNot) {
+  create(one_row(4));
+  const Held first = hold(1, {0, 1});
+  const Held second = hold(2, {1, 1});
+  const auto extend = [&](const Held& held) {
+    return get<Extended>(Extend{held.hold, 9000}).expires_in_ms;
+  };
+  call(Amend{.max_hold_ms = 5000});
+  format = 5;
+  EXPECT_EQ(extend(first), 2000);
+  format = 6;
+  EXPECT_EQ(extend(first), 5000);
+  call(Amend{.max_hold_ms = 1000});
+  EXPECT_EQ(extend(second), 2000);
+  wait(3000);
+  EXPECT_EQ(extend(first), 2000);
 }
 
 TEST_F(Freezing, TheFeedGivesTheSameDeadlinesWithNoNewKindOfChange) {

@@ -108,10 +108,14 @@ void Model::mark(const Cart& cart, SeatState state, Change change) {
   changes_.push_back(change);
 }
 
+Result Model::sold_out(uint32_t held) {
+  return held > 0 ? Result(SoldOut{held}) : Status::kSoldOut;
+}
+
 Result Model::grant(BuyerId buyer, const Cart& cart) {
   const Terms& terms = manifest_.terms;
   if (cart.standing.count > 0 && pool(cart.standing.pool).free < cart.standing.count) {
-    return Status::kSoldOut;
+    return sold_out(pool(cart.standing.pool).held);
   }
   const size_t after = std::get<BuyerInfo>(run(ReadBuyer{buyer})).places + cart.size();
   if (terms.max_per_buyer != 0 && after > terms.max_per_buyer) return Status::kOverLimit;
@@ -151,6 +155,7 @@ Result Model::run(const HoldBest& command) {
   if (sale() != Status::kOk) return sale();
 
   bool has_seats = false;
+  uint32_t held = 0;
   std::vector<SeatNumber> free;
   std::vector<std::vector<SeatNumber>> stretches;
   for (SeatNumber at = 0; at < seats_.size(); ++at) {
@@ -160,6 +165,7 @@ Result Model::run(const HoldBest& command) {
       continue;
     }
     has_seats = true;
+    held += seat.state == SeatState::kHeld ? 1 : 0;
     if (seat.state != SeatState::kFree) continue;
     if (free.empty() || free.back() != at - 1 || seats_[at - 1].row != seat.row) {
       stretches.emplace_back();
@@ -167,7 +173,7 @@ Result Model::run(const HoldBest& command) {
     stretches.back().push_back(at);
     free.push_back(at);
   }
-  if (free.size() < party) return has_seats ? Status::kSoldOut : Status::kNoSeats;
+  if (free.size() < party) return has_seats ? sold_out(held) : Status::kNoSeats;
   const auto take = [&](const std::vector<SeatNumber>& from) {
     return grant(command.buyer, {{from.begin(), from.begin() + party}, command.standing});
   };

@@ -51,6 +51,7 @@ class Model {
     Cart refunded;
   };
 
+  static api::Result sold_out(uint32_t held);
   static std::optional<Cart> cart_of(const api::Places& places);
   [[nodiscard]] bool knows(const Cart& cart) const;
   [[nodiscard]] api::Money price_of(const Cart& cart) const;

@@ -29,6 +29,10 @@ constexpr Quirk kLookAlikeChannelIsMade{4};
 constexpr Quirk kEveryRevisionWeighs{4};
 // A refund has no record in the feed of orders, so its order's purchase shows it.
 constexpr Quirk kRefundLeavesNoEdit{5};
+// `sold_out` does not say how many places may come back.
+constexpr Quirk kSoldOutIsBare{5};
+// A hold can be extended only up to the cap that it was granted with.
+constexpr Quirk kHoldKeepsItsCap{5};
 
 // An order of format 1 keeps its payload's checksum.
 inline Checksum kept_checksum_of(const Request& request) {

@@ -3,6 +3,7 @@
 #include "tessera/base/check.h"
 #include "tessera/base/hooks.h"
 #include "tessera/compat/inventory/quirks.h"
+#include "tessera/tickets/inventory/held_seats.h"
 #include "tessera/tickets/inventory/runs.h"
 #include "tessera/tickets/inventory/waiting_list.h"
 
@@ -41,10 +42,16 @@ api::Purchased Write::first_receipt_of(OrderNumber number) const {
   return {event_.id_of(number), state_.price_of(order.places, order.hold)};
 }
 
-Status Write::too_few(FreeSeats::Filter filter) const {
+Result Write::sold_out(uint32_t held) const {
+  if (held == 0 || quirk::kSoldOutIsBare.in(request_.format)) return Status::kSoldOut;
+  return api::SoldOut{held};
+}
+
+Result Write::too_few(FreeSeats::Filter filter) const {
   const bool has_seats =
       quirk::kNoSeatsIsSoldOut.in(request_.format) || state_.stock().free_seats().has_seats(filter);
-  return has_seats ? Status::kSoldOut : Status::kNoSeats;
+  return has_seats ? sold_out(held_seats(state_.stock(), state_.layout(), filter))
+                   : Status::kNoSeats;
 }
 
 Status Write::refusal_in(api::SaleState sale) {
@@ -144,7 +151,7 @@ Result Write::grant(api::BuyerId buyer, api::Places& places) {
   const api::Standing standing = places.standing;
   if (standing.count > 0 &&
       state_.stock().free_standing(standing.pool, channel_) < standing.count) {
-    return Status::kSoldOut;
+    return sold_out(state_.stock().totals().pools[standing.pool].held);
   }
   if (event_.list() != nullptr && is_wanted(places)) [[unlikely]]
     return Status::kOthersWaiting;
@@ -178,7 +185,11 @@ Result Write::run(api::Extend& command) {
   event_.catch_up(now_);
   const Revision& granted = state_.terms_of(number);
   const Hold& hold = holds[slot];
-  const UnixMs cap = holds.first_deadline(hold) - granted.terms.hold_ms + granted.max_hold_ms();
+  const UnixMs created = holds.first_deadline(hold) - granted.terms.hold_ms;
+  UnixMs cap = created + granted.max_hold_ms();
+  // The hold may be past both caps, if it was extended under a higher one in between.
+  if (!quirk::kHoldKeepsItsCap.in(request_.format))
+    cap = std::max({cap, created + state_.newest().max_hold_ms(), now_});
   const UnixMs deadline = now_ + std::min(command.for_ms, cap - now_);
   if (deadline > holds.deadline(hold)) event_.commit(now_, record::Extended{number, deadline});
   return api::Extended{holds.deadline(hold) - now_};

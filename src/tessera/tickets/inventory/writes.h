@@ -46,7 +46,8 @@ class Write {
   [[nodiscard]] api::Status check_channel(std::string_view channel);
   static api::Status refusal_in(api::SaleState sale);
   // Too few of the seats that pass the filter are free.
-  [[nodiscard]] api::Status too_few(FreeSeats::Filter filter) const;
+  [[nodiscard]] api::Result too_few(FreeSeats::Filter filter) const;
+  [[nodiscard]] api::Result sold_out(uint32_t held) const;
   [[nodiscard]] api::Purchased first_receipt_of(OrderNumber order) const;
   api::Result hold_named(api::BuyerId buyer, api::Places places, std::string_view channel);
   // Whether the waiting list has the first claim to any of them.

@@ -17,9 +17,10 @@ template <class T>
 }
 
 ByteView encoded(Writer& writer, const api::Result& result) {
-  // A sale's two commonest, without the jump through a table.
+  // A sale's commonest, without the jump through a table.
   if (const auto* held = std::get_if<api::Held>(&result)) return view_of(writer, *held);
   if (const auto* status = std::get_if<api::Status>(&result)) return view_of(writer, *status);
+  if (const auto* none = std::get_if<api::SoldOut>(&result)) return view_of(writer, *none);
   return std::visit([&](const auto& held) { return view_of(writer, held); }, result);
 }
 
