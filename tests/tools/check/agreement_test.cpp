@@ -26,7 +26,7 @@ TEST(Agreement, TheServicePassesWithEveryKindOfAnswer) {
   }
   // The commands and results of api/placement.h and of the feed of orders are in no record.
   EXPECT_EQ(done.size(), std::variant_size_v<api::Command> - 30);
-  EXPECT_EQ(kinds.size(), std::variant_size_v<api::Result> - 15);
+  EXPECT_EQ(kinds.size(), std::variant_size_v<api::Result> - 14);
   // All but cursor_too_old, too_many, name_reused, group_closed and that feed's two.
   EXPECT_EQ(statuses.size(), api::kStatusCount - 11);
 }

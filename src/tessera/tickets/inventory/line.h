@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "tessera/tickets/inventory/list_positions.h"
+#include "tessera/tickets/inventory/stable_vector.h"
 #include "tessera/tickets/inventory/stock.h"
 
 namespace tessera::inventory {

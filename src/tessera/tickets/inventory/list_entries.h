@@ -1,11 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <array>
 
 #include "tessera/tickets/api/types.h"
-#include "tessera/tickets/inventory/stable_vector.h"
+#include "tessera/tickets/inventory/paged_vector.h"
 
 namespace tessera::inventory {
 
@@ -39,33 +37,35 @@ class Entries {
   void prefetch_find(api::BuyerId buyer) const;
 
  private:
-  // The index keeps the buyers' hashes, so that it can grow without visiting each entry.
-  struct Indexed {
-    uint32_t hash = 0;
-    EntryNumber number = 0;
-  };
-  struct Sought {
-    Sought(api::BuyerId wanted, const Entries& all);
-    api::BuyerId buyer;
-    const Entries& entries;
-    uint32_t hash;
-    size_t table;
-  };
-  // Both the hash and the equality.
-  struct Match {
-    using is_transparent = void;
-    size_t operator()(const auto& key) const { return absl::Hash<uint32_t>()(key.hash); }
-    bool operator()(Indexed a, Indexed b) const { return a.number == b.number; }
-    bool operator()(Indexed a, const Sought& b) const {
-      return a.hash == b.hash && b.entries[a.number].buyer == b.buyer;
-    }
-  };
-
-  // Each table grows by itself, so that even a full list never pauses for a millisecond.
+  // The index is many tables. Each grows by itself, so even a full list pauses only briefly.
   static constexpr size_t kTables = 256;
+  static constexpr EntryNumber kNone = UINT32_MAX;
 
-  StableVector<Entry> entries_;
-  std::array<absl::flat_hash_set<Indexed, Match, Match>, kTables> by_buyer_;
+  struct Sought {
+    explicit Sought(api::BuyerId buyer);
+    uint32_t hash;
+    uint32_t table;
+  };
+  // With the buyer's hash, a table can grow without visiting each entry.
+  struct Slot {
+    uint32_t hash = 0;
+    EntryNumber number = kNone;
+  };
+  // It probes linearly, for the reason that Buyers does: a key alone tells what to prefetch.
+  struct Table {
+    // That of the first slot with the hash whose number passes the test, or else an empty one.
+    template <class Test>
+    [[nodiscard]] size_t place_of(uint32_t hash, Test is_sought) const;
+    void grow();
+
+    std::vector<Slot> slots = std::vector<Slot>(1);  // At most three quarters full.
+    size_t count = 0;
+  };
+
+  [[nodiscard]] size_t place_of(api::BuyerId buyer, Sought sought) const;
+
+  PagedVector<Entry> entries_;
+  std::array<Table, kTables> by_buyer_;
 };
 
 }  // namespace tessera::inventory

@@ -35,7 +35,7 @@ class ListQueue {
   // Puts the node in the empty place, or as far above or below it as the order needs.
   void settle(Node node, uint32_t place, Entries& entries);
 
-  StableVector<Node> heap_;
+  PagedVector<Node> heap_;
 };
 
 }  // namespace tessera::inventory

@@ -1,6 +1,7 @@
 #include "tessera/tickets/inventory/lookahead.h"
 
 #include "tessera/base/prefetch.h"
+#include "tessera/tickets/inventory/waiting_list.h"
 
 namespace tessera::inventory {
 namespace {
@@ -49,6 +50,10 @@ void Lookahead::add(const Event& event, api::EventId id, const api::HoldPackage&
     if (date != nullptr)
       openings_.push_back({.event = date, .buyer = package.buyer, .party = party});
   }
+}
+
+void Lookahead::add(const Event& event, api::EventId /*id*/, const api::JoinList& join) {
+  joins_.emplace_back(&event, join.buyer);
 }
 
 void Lookahead::add_parts(const EventState& series, HoldNumber hold) {
@@ -141,6 +146,11 @@ void Lookahead::finish(const Closing& closing) {
   cipher_.decipher(holds_);
   for (size_t i = 0; i < holds_.size(); ++i) closings_[i].number = holds_[i].value;
   holds_.clear();
+  for (const auto& [event, buyer] : joins_) {
+    if (event->list() != nullptr) event->list()->line().entries().prefetch_find(buyer);
+    prefetch_buyer(event->state(), buyer);
+  }
+  joins_.clear();
   for (size_t i = 0; i < closings_.size(); ++i) {  // It may grow.
     start(closings_[i]);
     if (api::is_series(closings_[i].event->id())) [[unlikely]]

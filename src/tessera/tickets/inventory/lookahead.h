@@ -8,8 +8,9 @@
 
 namespace tessera::inventory {
 
-using ForeseeableCommands = boost::mp11::mp_list<api::HoldBest, api::HoldSeats, api::HoldStanding,
-                                                 api::Release, api::Purchase, api::HoldPackage>;
+using ForeseeableCommands =
+    boost::mp11::mp_list<api::HoldBest, api::HoldSeats, api::HoldStanding, api::Release,
+                         api::Purchase, api::HoldPackage, api::JoinList>;
 
 // Loads into the cache what the next few requests will touch. It changes no state and no answer.
 //
@@ -28,6 +29,7 @@ class Lookahead {
   void add(const Event& event, api::EventId id, const api::Release& release);
   void add(const Event& event, api::EventId id, const api::Purchase& purchase);
   void add(const Event& event, api::EventId id, const api::HoldPackage& package);
+  void add(const Event& event, api::EventId id, const api::JoinList& join);
   // Follows the chains that were added, and forgets them.
   void run();
   // The same for up to `each` holds of each event that are due. No commands may be waiting.
@@ -71,6 +73,7 @@ class Lookahead {
   std::vector<Opening> openings_;
   std::vector<Claim> claims_;
   std::vector<Closing> closings_;
+  std::vector<std::pair<const Event*, api::BuyerId>> joins_;
   std::vector<const Event*> expiring_;
   std::vector<HoldCipher::Word> holds_;  // Those that the closings name.
 };

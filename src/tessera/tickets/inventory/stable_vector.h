@@ -22,11 +22,6 @@ class StableVector {
     return chunks_.back().emplace_back(std::move(item));
   }
 
-  void pop_back() {
-    chunks_.back().pop_back();
-    if (offset_of(--size_) == 0) chunks_.pop_back();
-  }
-
   // Where the next item goes, unless that starts a chunk. Only for prefetching.
   [[nodiscard]] const T* end_address() const {
     return chunks_.empty() ? nullptr : chunks_.back().data() + chunks_.back().size();

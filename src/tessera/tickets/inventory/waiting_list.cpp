@@ -39,12 +39,18 @@ void WaitingList::for_each_new(ByteView page, Visit visit) {
   Reader reader(page);
   auto at = read_stored<uint64_t>(reader, "a waiting list's page");
   expect_intact(at <= records_, "a waiting list with a gap");
+  // All are read first, so that the cache misses of their buyers overlap.
+  std::vector<std::pair<list_record::Record, ByteView>> fresh;
   for (list_record::Record record; !reader.done();) {
     const ByteView rest = reader.rest();
     expect_intact(reader.get(record), "a waiting list's record");
-    const ByteView bytes = rest.first(rest.size() - reader.rest().size());
-    if (++at > records_) std::visit([&](const auto& change) { visit(change, bytes); }, record);
+    if (++at <= records_) continue;
+    fresh.emplace_back(record, rest.first(rest.size() - reader.rest().size()));
+    if (const auto* joined = std::get_if<list_record::Joined>(&record))
+      line_.entries().prefetch_find(joined->buyer);
   }
+  for (const auto& next : fresh)
+    std::visit([&](const auto& record) { visit(record, next.second); }, next.first);
 }
 
 void WaitingList::replay(ByteView page) {

@@ -60,7 +60,7 @@ class WaitingList {
   // To search it, which changes only its cache.
   [[nodiscard]] Line& line() { return line_; }
   // Their holds ascend.
-  [[nodiscard]] const StableVector<Offer>& offers() const { return offers_; }
+  [[nodiscard]] const PagedVector<Offer>& offers() const { return offers_; }
   [[nodiscard]] const api::DrawBytes& secret() const { return secret_; }
   [[nodiscard]] const api::DrawBytes& commitment() const { return commitment_; }
   [[nodiscard]] Rank lot_of(api::BuyerId buyer) const { return draw_.lot_of(buyer); }
@@ -117,7 +117,7 @@ class WaitingList {
   api::DrawBytes secret_{};
   api::DrawBytes commitment_{};
   api::Draw draw_{secret_};
-  StableVector<Offer> offers_;
+  PagedVector<Offer> offers_;
   Line line_;
 };
 
