@@ -99,7 +99,7 @@ class MoveScripts : public testing::Test {
   }
   std::vector<std::string> stalls_of(GroupId group) {
     Node* leader = cluster_.group(group).leader();
-    return leader->machine().state().custody()->load(cluster_.now(), 0).stalls;
+    return leader->machine().state().custody()->load(cluster_.now(), {}).stalls;
   }
 
   // Groups 0 and 1 still have their frozen copies, group 1 is down, and its target has retired.

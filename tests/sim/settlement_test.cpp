@@ -283,7 +283,7 @@ TEST_F(Settlements, TheOthersSellAndMoveEventsWhileASettlementWaitsForAGroup) {
   EXPECT_FALSE(settlement_of(1).settled);
   EXPECT_EQ(cluster_.seller_of(waiting), std::nullopt);
   const auto stalls =
-      cluster_.group(1).leader()->machine().state().custody()->load(cluster_.now(), 0).stalls;
+      cluster_.group(1).leader()->machine().state().custody()->load(cluster_.now(), {}).stalls;
   EXPECT_NE(stalls.at(0).find("until group 3 answers"), std::string::npos);
   EXPECT_NE(stalls.at(0).find("the present cluster file"), std::string::npos);
 

@@ -47,7 +47,7 @@ TEST(Moving, AVisitThatOutlastsTheLeadIsNotLeftLying) {
   std::atomic<int> visits = 0;
   EXPECT_TRUE(eventually([&] {
     machine.visit([&](moves::Custody& custody) {
-      if (custody.load(net::now(), 0).stalls.empty()) ++visits;
+      if (custody.load(net::now(), {}).stalls.empty()) ++visits;
       custody.note_stalls({"unvisited"});
     });
     return visits > 3;

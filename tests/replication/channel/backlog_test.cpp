@@ -151,8 +151,8 @@ TEST_F(BacklogTest, CountsTheCallsThatItsGroupWillNeverSee) {
   push(3, true, Instant{});  // It is to go to another group.
   backlog.shed(60ms, now += 60ms);
   backlog.end_due(now += 1s, Ending::kTimedOut);
-  EXPECT_EQ(backlog.take_shed_count(), 2);
-  EXPECT_EQ(backlog.take_shed_count(), 0);
+  EXPECT_EQ(backlog.take_shed().calls, 2);
+  EXPECT_EQ(backlog.take_shed().calls, 0);
 }
 
 TEST_F(BacklogTest, EndsOnlyTheCallsThatAreDue) {

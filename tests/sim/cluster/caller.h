@@ -30,6 +30,8 @@ class Caller final : private routing::Channels {
   void set_news_delay(Duration delay) { news_delay_ = delay; }
   // It runs on a machine of that generation, and so calls no other of that group.
   void keep_to(const Cluster::Group& own) { own_ = &own; }
+  // As in channel::Identity. Call it before the first call.
+  void set_windows(uint8_t windows) { identity_.windows = windows; }
   bool can_reach(api::EventId scope) { return router_.can_reach(scope); }
   Process& process() { return process_; }
 

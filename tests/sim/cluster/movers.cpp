@@ -18,6 +18,7 @@ class Movers::Host final : private moves::MoverPorts {
                owner.limits_, *this) {
     if (owner.news_delay_ > 0us)
       caller_.set_news_delay(cluster_.random().between(0us, owner.news_delay_));
+    caller_.set_windows(moves::Mover::kWindows);
     caller_.keep_to(cluster_.group(group));
   }
 
@@ -121,16 +122,19 @@ void Movers::patrol() {
 }
 
 void Movers::balance() {
+  balance::Loads reports(cluster_.size());
+  for (const GroupId id : cluster_.running()) {
+    for (Node& node : cluster_.group(id).nodes) {
+      if (!node.running()) continue;
+      api::GroupLoad load = node.machine().state().custody()->load(
+          cluster_.now(), {.shed = node.take_shed(), .keeps_up = node.report().ready});
+      if (&node == cluster_.group(id).leader()) reports[id] = std::move(load);
+    }
+  }
+  loads_ = reports;
   const Node* host = cluster_.group(api::kHeir).leader();
   if (std::exchange(balancing_, host) != host) balancer_.emplace(policy_);
   if (host == nullptr) return;
-  balance::Loads reports(cluster_.size());
-  for (const GroupId id : cluster_.running()) {
-    if (Node* leader = cluster_.group(id).leader()) {
-      reports[id] = leader->machine().state().custody()->load(
-          cluster_.now(), leader->report().counters.requests_shed);
-    }
-  }
   for (const balance::Order& order : balancer_->review(cluster_.now(), reports)) {
     cluster_.scheduler().trace(1, "the balancer sends event {} to {}", order.event, order.to);
     chief_.call(operation_on(order.event, api::MoveEvent{order.to, order.from}), 1s,

@@ -31,6 +31,8 @@ class Movers {
   // The cluster file of that group's later movers has only the first `groups`.
   void shorten_file(GroupId group, GroupId groups) { files_[group] = groups; }
   void watch(Watcher watcher) { watcher_ = std::move(watcher); }
+  // What the balancer was last told.
+  [[nodiscard]] const balance::Loads& loads() const { return loads_; }
 
  private:
   class Host;
@@ -52,6 +54,7 @@ class Movers {
   std::map<GroupId, GroupId> files_;
   std::vector<Operation> sent_;
   std::map<Ip, std::unique_ptr<Host>> hosts_;
+  balance::Loads loads_;
   const Node* balancing_ = nullptr;
   std::optional<balance::Balancer> balancer_;
 };

@@ -419,6 +419,7 @@ bool Node::lost() {
 replica::Report Node::report() const { return up() ? replica().report() : replica::Report{}; }
 bool Node::leads() const { return up() && replica().leads(); }
 const replica::Replica& Node::replica() const { return server_->replica; }
+wire::ShedByTag Node::take_shed() { return server_->replica.take_shed(); }
 FakeMachine& Node::machine() { return server_->machine; }
 uint64_t Node::log_bytes() const { return server_->log.usage().used_bytes; }
 uint64_t Node::unsynced_bytes() const { return server_->log.usage().unsynced_bytes; }

@@ -114,6 +114,7 @@ class Node {
   // These need it up.
   [[nodiscard]] const replica::Replica& replica() const;
   [[nodiscard]] FakeMachine& machine();
+  wire::ShedByTag take_shed();
   [[nodiscard]] uint64_t unsynced_bytes() const;
   [[nodiscard]] uint64_t log_bytes() const;
 

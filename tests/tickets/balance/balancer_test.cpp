@@ -6,6 +6,8 @@
 #include <cmath>
 #include <random>
 
+#include "tessera/tickets/balance/capacity.h"
+
 namespace tessera::balance {
 namespace {
 
@@ -43,6 +45,9 @@ class Balancing : public testing::Test {
       all[group].value().state = states_[group];
       all[group].value().shed_per_s =
           static_cast<uint64_t>(std::max(load_of(group) - room_[group], 0.0));
+      const double served = std::min(load_of(group), room_[group]) * (Balancer::kPeriod / 1.0s);
+      gauges_[group].follow({Balancer::kPeriod, served, load_of(group) > room_[group]});
+      all[group].value().capacity = gauges_[group].read();
     }
     if (down_) all[*down_].reset();
     return all;
@@ -79,6 +84,7 @@ class Balancing : public testing::Test {
   Balancer balancer_{{}};
   std::vector<api::GroupState> states_{5, api::GroupState::kOpen};
   std::vector<double> room_ = std::vector<double>(6, INFINITY);
+  std::map<size_t, Gauge> gauges_;
   std::optional<GroupId> down_;
   std::vector<Show> shows_;
   double noise_ = 0;
@@ -186,10 +192,19 @@ TEST_F(Balancing, AGroupThatShedsGetsNothingFromOneThatDoesNot) {
   EXPECT_LE(load_of(1), 50'000);
 }
 
-TEST_F(Balancing, TroubleThatMostGroupsShareMovesNothing) {
+TEST_F(Balancing, TroubleThatAllGroupsShareMovesNothing) {
+  add_zipf_shows(200, 1e6);
+  run_for(60s);
+  room_.assign(5, 100'000);
+  EXPECT_EQ(run_for(60s), 0);
+}
+
+TEST_F(Balancing, TroubleThatMostGroupsShareSendsTheirExcessToTheOneWithRoom) {
   add_zipf_shows(200, 1e6);
   run_for(60s);
   room_[0] = room_[1] = room_[2] = room_[3] = 100'000;
+  run_for(30s);
+  for (const size_t group : {0, 1, 2, 3}) EXPECT_LE(load_of(group), room_[group]);
   EXPECT_EQ(run_for(60s), 0);
 }
 

@@ -7,6 +7,7 @@
 #include "tessera/frontends/cli/cluster_flags.h"
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/status_load.h"
+#include "tessera/frontends/cli/status_sellers.h"
 #include "tessera/host/admin/client.h"
 #include "tessera/host/admin/names.h"
 #include "tessera/host/admin/procedures.h"
@@ -14,6 +15,7 @@
 #include "tessera/host/admin/warnings.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/os/clock.h"
+#include "tessera/tickets/json/scalars.h"
 
 namespace tessera::cli {
 namespace {
@@ -27,6 +29,7 @@ struct Row {
   int64_t clock_offset_ms = 0;  // The least that it can be, given how long the answer took.
   std::vector<std::string> warnings;
   std::string zone;
+  bool has_rival = false;  // Another group sells one of its events too.
 
   [[nodiscard]] bool ready() const { return status.value && status.value->report.ready; }
   [[nodiscard]] bool diverged() const {
@@ -166,6 +169,37 @@ std::vector<std::string> rest_of_rotation(const std::vector<Row>& rows) {
   return admin::rest_of_rotation(roll);
 }
 
+void warn_of_rival_sellers(std::vector<Row>& rows, const ClusterFlags& flags) {
+  constexpr size_t kMostNamed = 20;
+  const auto leads = [](const Row& row) {
+    return row.ready() && row.status.value->report.role == Role::kLeader;
+  };
+  std::set<GroupId> groups;
+  bool recovered = false;
+  for (const Row& row : rows) {
+    if (!leads(row)) continue;
+    groups.insert(row.target.group);
+    recovered |= row.status.value->generation != Generation{};
+  }
+  if (!recovered || groups.size() < 2) return;
+  std::map<std::set<GroupId>, std::vector<std::string>> by_sellers;
+  for (const auto& [event, sellers] : find_rival_sellers(groups, flags))
+    by_sellers[sellers].push_back(json::event_text(event));
+  for (const auto& [sellers, events] : by_sellers) {
+    const auto named = std::span(events).first(std::min(events.size(), kMostNamed));
+    for (Row& row : rows) {
+      if (!leads(row) || !sellers.contains(row.target.group)) continue;
+      row.has_rival = true;
+      row.warnings.push_back(fmt::format(
+          "SEATS CAN BE SOLD TWICE: groups {} each sell {}{}, since a recovery has forgotten a "
+          "move. Stop one of those groups now",
+          fmt::join(sellers, " and "), fmt::join(named, ", "),
+          named.size() < events.size() ? fmt::format(" and {} more", events.size() - named.size())
+                                       : ""));
+    }
+  }
+}
+
 std::vector<Row> survey(const ClusterFlags& flags) {
   admin::Client client(config::load_cluster(flags.file),
                        config::load_keys(flags.key_folder(), config::Holder::kOperator));
@@ -195,6 +229,7 @@ std::vector<Row> survey(const ClusterFlags& flags) {
   warn_of_left_names(rows);
   warn_of_withdrawn_votes(rows);
   warn_of_old_releases(rows);
+  warn_of_rival_sellers(rows, flags);
   return rows;
 }
 
@@ -205,7 +240,8 @@ bool is_available(const std::vector<Row>& rows) {
 }
 
 ExitCode verdict_on(const std::vector<Row>& rows) {
-  if (std::ranges::any_of(rows, &Row::diverged)) return kDiverged;
+  if (std::ranges::any_of(rows, &Row::diverged) || std::ranges::any_of(rows, &Row::has_rival))
+    return kDiverged;
   if (!is_available(rows)) return kGroupDown;
   const auto well = [](const Row& row) { return row.ready() && row.warnings.empty(); };
   return std::ranges::all_of(rows, well) ? kAllWell : kNeedsAttention;
@@ -325,7 +361,7 @@ void add_status(CLI::App& app) {
       *app.add_subcommand("status", "Show every replica's role and progress, and the groups' load");
   command.footer(
       "Exits with 2 if a replica is not ready or has a warning, with 3 if a group has no majority, "
-      "and with 4 if a replica has diverged.");
+      "and with 4 if a replica has diverged or two groups sell one event.");
   flags->add_to(command);
   const auto json = std::make_shared<bool>();
   command.add_flag("--json", *json, "Print JSON, with every counter");

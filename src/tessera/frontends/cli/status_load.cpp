@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <boost/json/serialize.hpp>
+#include <cmath>
 
 #include "tessera/frontends/cli/terminal.h"
 #include "tessera/host/client/embedded_client.h"
@@ -41,6 +42,13 @@ uint64_t number(const json::Value& item, std::string_view key) {
   return item.at(key).to_number<uint64_t>();
 }
 
+// In requests of the size that it is now offered. Null until it has been full, or while it is idle.
+json::Value capacity_of(const api::GroupLoad& load) {
+  if (!load.capacity || load.capacity->limit == 0 || load.rate.requests_per_s == 0) return nullptr;
+  const auto work = static_cast<double>(std::max(load.capacity->limit, load.capacity->carried));
+  return std::llround(work * static_cast<double>(load.rate.requests_per_s) / work_of(load.rate));
+}
+
 }  // namespace
 
 json::Array describe_loads(const std::map<GroupId, GroupStatus>& loads, const ClusterFlags& flags) {
@@ -49,6 +57,7 @@ json::Array describe_loads(const std::map<GroupId, GroupStatus>& loads, const Cl
     json::Object described{
         {"group", group}, {"format", status.format}, {"standby", status.load.spare}};
     json::write_load(described, status.load);
+    described["capacity_per_s"] = capacity_of(status.load);
     groups.push_back(std::move(described));
   }
   if (loads.contains(0)) add_names(groups, flags);
@@ -57,15 +66,19 @@ json::Array describe_loads(const std::map<GroupId, GroupStatus>& loads, const Cl
 
 void print_loads(const json::Array& groups) {
   if (groups.empty()) return;
-  constexpr std::string_view kGroup = "{:<5} {:<9} {:>7} {:>7} {:>10} {:>8} {:>7}\n";
+  constexpr std::string_view kGroup = "{:<5} {:<9} {:>7} {:>7} {:>10} {:>8} {:>7} {:>10}\n";
   fmt::print("\n");
-  fmt::print(kGroup, "GROUP", "STATE", "EVENTS", "LEAVING", "REQUESTS/S", "MB/S", "FORMAT");
+  fmt::print(kGroup, "GROUP", "STATE", "EVENTS", "LEAVING", "REQUESTS/S", "MB/S", "FORMAT",
+             "CAPACITY/S");
   std::multimap<uint64_t, std::pair<uint64_t, const json::Object*>, std::greater<>> hottest;
   for (const json::Value& group : groups) {
     fmt::print(kGroup, number(group, "group"), group.at("state").as_string().c_str(),
                number(group, "events"), number(group, "leaving"), number(group, "requests_per_s"),
                fmt::format("{:.1f}", static_cast<double>(number(group, "bytes_per_s")) / 1e6),
-               number(group, "format"));
+               number(group, "format"),
+               group.at("capacity_per_s").is_null()
+                   ? "-"
+                   : std::to_string(number(group, "capacity_per_s")));
     for (const json::Value& event : group.at("hottest").as_array()) {
       hottest.insert(
           {number(event, "requests_per_s"), {number(group, "group"), &event.as_object()}});

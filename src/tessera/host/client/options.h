@@ -27,6 +27,8 @@ struct Options {
   // Where groups have moved to, for clients that are to share that. Otherwise each has its own,
   // which it keeps in the user's state directory if `cluster_file` is set.
   std::shared_ptr<net::Gazetteer> gazetteer;
+  // For a replica's mover: its share of a full group, in other clients' shares.
+  uint8_t windows = 1;
 };
 
 // Reads the cluster file and the role's key. `key_folder` defaults to `keys` beside the file.

@@ -56,9 +56,9 @@ class Routes::Route final : public Network, private Directory {
         group_(group),
         replicas_(replicas),
         datagram_bytes_(routes.datagram_bytes(group)),
-        channel_(
-            {routes.endpoint_.run(), routes.options_.uid.value_or(Uid{}), routes.options_.role},
-            routes.options_.cluster.settings, replicas, *this, *this) {}
+        channel_({routes.endpoint_.run(), routes.options_.uid.value_or(Uid{}), routes.options_.role,
+                  routes.options_.windows},
+                 routes.options_.cluster.settings, replicas, *this, *this) {}
 
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override {
     routes_.endpoint_.send(group_, to, key, head, tail);

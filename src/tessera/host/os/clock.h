@@ -17,6 +17,13 @@ inline Instant since_boot() {
   return Instant(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000));
 }
 
+// The processor time that the calling thread has used.
+inline Duration thread_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+}
+
 inline UnixMs wall_clock() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
 }  // namespace tessera::os

@@ -22,7 +22,8 @@ client::Options client_options(const Host& host) {
           .role = KeyKind::kOperator,
           .cluster_file = options.cluster_file,
           .own_group = options.group,
-          .gazetteer = host.whereabouts.gazetteer()};
+          .gazetteer = host.whereabouts.gazetteer(),
+          .windows = moves::Mover::kWindows};
 }
 
 Uid seal_of(const config::Keys& keys) {

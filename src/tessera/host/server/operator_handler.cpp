@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "tessera/host/config/address.h"
+#include "tessera/host/os/clock.h"
 #include "tessera/host/server/hold.h"
 #include "tessera/host/server/sales_tally.h"
 #include "tessera/replication/recovery/holder.h"
@@ -33,6 +34,12 @@ uint64_t peak_memory_bytes() {
   return kib * kKiB;
 }
 
+// By this thread. It moves `mark` up to now.
+Duration spent_since(Duration& mark) {
+  const Duration before = std::exchange(mark, os::thread_time());
+  return mark - before;
+}
+
 admin::Answered<admin::Done> done_unless(bool refused, const char* why) {
   if (refused) return {.error = why};
   return {.value = admin::Done{}};
@@ -47,6 +54,9 @@ struct OperatorHandler::Gauge {
   admin::Sales sales;
   admin::EventNotes notes;
   SalesTally tally;  // The apply thread's alone.
+  // The processor time of each thread at the last reading. Each is that thread's alone.
+  Duration replica_time{};
+  Duration apply_time{};
   std::atomic<bool> backup = false;
   std::atomic<bool> asked = false;
 };
@@ -66,12 +76,17 @@ OperatorHandler::OperatorHandler(const Host& host, Link& link, ThreadedMachine& 
 void OperatorHandler::tidy(Instant now) {
   backups_.close_idle(now);
   if (gauge_->backup) backup_until_ = now + kBackupLinger;
-  const Counters counters = replica_.report().counters;
+  const replica::Report report = replica_.report();
+  const Counters& counters = report.counters;
   if (std::exchange(requests_applied_, counters.requests_applied) != counters.requests_applied)
     stop_meter_.keep_sampling();
   if (gauge_->asked.exchange(true)) return;
-  machine_.visit([gauge = gauge_, shed = counters.requests_shed](moves::Custody& custody) {
-    api::GroupLoad load = custody.load(net::now(), shed);
+  moves::Meter::Usage usage{.shed = replica_.take_shed(),
+                            .processor = spent_since(gauge_->replica_time),
+                            .keeps_up = report.ready && !report.catching_up};
+  machine_.visit([gauge = gauge_, usage = std::move(usage)](moves::Custody& custody) mutable {
+    usage.processor = std::max(usage.processor, spent_since(gauge->apply_time));
+    api::GroupLoad load = custody.load(net::now(), usage);
     const admin::Sales sales = gauge->tally.step(custody.holdings().tenants);
     const std::lock_guard lock(gauge->mutex);
     gauge->sales = sales;

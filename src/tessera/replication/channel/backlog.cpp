@@ -95,7 +95,7 @@ void Backlog::shed(std::optional<Duration> limit, Instant now) {
     for (const OpenCall& call : std::span(shed_).subspan(before)) {
       bytes_ -= call.bytes();
       last_shed_ = now;
-      ++shed_count_;
+      count_shed(call);
     }
   }
   for (OpenCall& call : std::exchange(shed_, {})) call.end(Ending::kShed);
@@ -119,7 +119,7 @@ Instant Backlog::end_due(Instant now, Ending ending) {
       return false;
     }
     bytes_ -= call.bytes();
-    if (call.tries == 0 && call.deadline > call.queued) ++shed_count_;
+    if (call.tries == 0 && call.deadline > call.queued) count_shed(call);
     due.push_back(std::move(call));
     return true;
   };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "tessera/replication/channel/lanes.h"
+#include "tessera/replication/wire/shed.h"
 
 namespace tessera::channel {
 
@@ -36,8 +37,8 @@ class Backlog {
   // Sheds the calls that have waited longer than `limit`, but no urgent one, and those for which
   // there was no memory. With a limit, scopes take turns from then on.
   void shed(std::optional<Duration> limit, Instant now);
-  // How many have been shed, or have run out of time unsent, since the last call.
-  uint64_t take_shed_count() { return std::exchange(shed_count_, 0); }
+  // Those that have been shed, or have run out of time unsent, since the last call.
+  wire::Shed take_shed() { return std::exchange(untold_, {}); }
   [[nodiscard]] Instant next_shed(std::optional<Duration> limit, Instant now) const;
   template <class Visit>
   void for_each(Visit visit) {
@@ -49,6 +50,9 @@ class Backlog {
   Instant end_due(Instant now, Ending ending);
 
  private:
+  void count_shed(const OpenCall& call) {
+    untold_.add({1, wire::Shed::tag_of(call.scope)}, ++ever_shed_);
+  }
   [[nodiscard]] bool doomed(const OpenCall& oldest, Instant now) const;
   [[nodiscard]] Duration longest_wait(Duration limit, Instant now) const;
 
@@ -57,7 +61,8 @@ class Backlog {
   Lanes ordinary_;
   std::vector<OpenCall> shed_;
   size_t bytes_ = 0;
-  uint64_t shed_count_ = 0;
+  wire::Shed untold_;
+  uint64_t ever_shed_ = 0;
   Duration excuse_{};
   Instant looked_;  // When it last went through the lanes.
   Instant excused_;

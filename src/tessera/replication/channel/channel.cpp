@@ -27,6 +27,7 @@ struct Channel::Parts {
   Parts(const Identity& identity, const Settings& given, size_t replicas, Directory& directory,
         Network& network)
       : settings(given),
+        credit(timing, identity.windows),
         builder(identity.client),
         route(identity, settings, replicas, directory, network, traffic) {}
 
@@ -42,7 +43,7 @@ struct Channel::Parts {
   Settings settings;
   Traffic traffic;
   Timing timing;
-  Credit credit{timing};
+  Credit credit;
   Backlog backlog;
   wire::BodyBuilder builder;
   wire::BodyBuilder relay_builder{{}};  // Each request names its client.
@@ -117,9 +118,11 @@ void Channel::Parts::send_body(size_t most_bytes, ReplicaId relay, Instant now) 
   const uint64_t sequence = flights.next_sequence(relay != kNoReplica, draws_of(flight));
   // A relay passes on the largest use that it is told, so only a client that is held back tells.
   const bool tells_use = relay == kNoReplica || backlog.bytes() > credit.grant().window_bytes;
+  wire::Shed shed = backlog.take_shed();
+  if (flights.format() < wire::kShedTagFormat) shed.tag = 0;
   const wire::Demand demand{.used_bytes = tells_use ? credit.used_bytes() : 0,
                             .awaited_ms = wire::Demand::ms_until(flight.awaited_until, now),
-                            .shed = backlog.take_shed_count()};
+                            .shed = shed};
   relay != kNoReplica ? submit_to_relay(flight, sequence, demand)
                       : multicast(flight, sequence, demand);
   flights.add(sequence, std::move(flight), now);

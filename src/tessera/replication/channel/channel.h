@@ -15,6 +15,7 @@ struct Identity {
   Run run;                       // Also seeds the channel's randomness.
   Uid client;                    // The `client` of most request IDs. Others cost 16 bytes more.
   KeyKind key = KeyKind::kSale;  // kSale or kOperator.
+  uint8_t windows = 1;           // It may have as much under way as this many other clients.
 };
 
 // One thread drives it. Each turn: any submits and datagrams, then poll.

@@ -42,7 +42,8 @@ bool Credit::recent(Instant now) const {
 }
 
 Credit::Room Credit::room(Instant now) const {
-  const size_t bytes = grant_.window_bytes - used_bytes();
+  const size_t allowed = windows_ * grant_.window_bytes;
+  const size_t bytes = allowed - std::min(open_bytes_, allowed);
   if (!live(now) && !idle()) {
     // With thousands of clients one call is many reserves.
     if (whole_reserve_ < wire::kBodyCharge && now < resends_paid_) return {};

@@ -11,7 +11,7 @@ namespace tessera::channel {
 // group that has a leader. Otherwise each word allows a small reserve, and silence allows nothing.
 class Credit {
  public:
-  explicit Credit(const Timing& timing) : timing_(timing) {}
+  explicit Credit(const Timing& timing, size_t windows = 1) : timing_(timing), windows_(windows) {}
 
   // A replica that is cut off has no say while the group is heard. `shedding` is whether this
   // client has just shed calls.
@@ -65,6 +65,7 @@ class Credit {
   [[nodiscard]] bool idle() const { return open_bytes_ == 0 && answered_; }
 
   const Timing& timing_;
+  size_t windows_;
   wire::Grant grant_;
   struct {
     ReplicaSet replica = 0;

@@ -18,6 +18,7 @@ class Flights {
   void add(uint64_t sequence, Flight flight, Instant now);
   // The last answer, or the send that ended an idle time.
   [[nodiscard]] Instant waiting_since() const { return waiting_since_; }
+  [[nodiscard]] uint8_t format() const { return format_; }
   [[nodiscard]] bool empty() const { return flights_.empty(); }
   template <class Visit>
   void for_each(Visit visit) {

@@ -40,7 +40,7 @@ void Window::on_ordered(const bodies::Body& body) {
   most_used_ = std::max(most_used_, body.demand.used_bytes);
   used_sum_ += 1.0 * body.demand.used_bytes * body.ref.shape.size();
   bytes_ += body.ref.shape.size();
-  if (body.demand.shed > 0) overloaded_ = shed_ = context_.now;
+  if (body.demand.shed.calls > 0) overloaded_ = shed_ = context_.now;
 }
 
 bool Window::in_doubt() const {

@@ -195,8 +195,11 @@ void Applier::on_applied(std::vector<replies::AppliedEntry> entries) {
     for (const wire::BodyRef& body : applied.entry->bodies) {
       if (body.shape.extra_size > 0) ++context_.counters.payloads_ordered;
     }
-    for (const bodies::BodyPtr& body : applied.entry->held)
-      context_.counters.requests_shed += body->demand.shed;
+    for (const bodies::BodyPtr& body : applied.entry->held) {
+      const wire::Shed shed = body->demand.shed;
+      context_.counters.requests_shed += shed.calls;
+      if (shed.calls > 0) shed_[shed.tag] += shed.calls;
+    }
     duty_.on_applied(std::move(applied));
   }
 }

@@ -22,6 +22,7 @@ class Applier {
   bool install(Snapshot snapshot, CheckpointMeta meta, std::function<void(bool)> done);
   bool skip_to(const CheckpointMeta& point);
   void when_checkpointed(std::function<void()> durable);
+  wire::ShedByTag take_shed() { return std::exchange(shed_, {}); }
 
   [[nodiscard]] Index applied() const { return applied_; }
   [[nodiscard]] Index checkpointed() const { return checkpointed_; }
@@ -70,6 +71,7 @@ class Applier {
   CheckpointMeta dispatched_;  // The state once every submitted batch has run.
   Index applied_;
   Duration wait_{};
+  wire::ShedByTag shed_;
   Index timed_{};         // The commit, when it was last looked at.
   Index read_through_{};  // The last entry whose writes the machine has heard of in advance.
   size_t batches_ = 0;

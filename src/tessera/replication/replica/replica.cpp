@@ -516,6 +516,8 @@ bool Replica::rests() const {
   return parts_->context.activity == Activity::kResting && !parts_->silenced;
 }
 
+wire::ShedByTag Replica::take_shed() { return parts_->applier.take_shed(); }
+
 bool Replica::bodies_can_wait() const {
   if (parts_->sequencer && !parts_->sequencer->between_entries()) return false;
   return parts_->roster.grant_is_live() && parts_->roster.grant().busy &&

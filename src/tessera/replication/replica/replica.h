@@ -16,6 +16,7 @@
 #include "tessera/replication/replica/recovery.h"
 #include "tessera/replication/wire/grant.h"
 #include "tessera/replication/wire/readiness.h"
+#include "tessera/replication/wire/shed.h"
 
 namespace tessera::replica {
 
@@ -132,6 +133,8 @@ class Replica {
 
   [[nodiscard]] Report report() const;
   [[nodiscard]] const AnswerWaits& answer_waits() const;
+  // What clients have shed, by the bodies that it has applied since the last call.
+  wire::ShedByTag take_shed();
   // What it has applied, or is about to.
   [[nodiscard]] const CheckpointMeta& history() const;
   [[nodiscard]] bool leads() const;

@@ -44,7 +44,7 @@ bool Relay::on_submit(Run client, const wire::Origin& origin, const wire::Submit
                             packed.count});
   builder_.add(packed);
   filling_.held_at = std::max(filling_.held_at, submit.demand.used_bytes);
-  filling_.shed += submit.demand.shed;
+  filling_.shed.add(submit.demand.shed, context_.counters.requests_relayed);
   filling_.awaited_until =
       std::max(filling_.awaited_until, context_.now + submit.demand.awaited_ms * 1ms);
   return true;

@@ -57,7 +57,7 @@ class Relay {
     std::vector<Part> parts;
     std::bitset<kMaxRequestsPerBody> answered;
     size_t unanswered = 0;  // Parts.
-    uint64_t shed = 0;      // By its clients' word.
+    wire::Shed shed;        // By its clients' word.
     uint32_t held_at = 0;   // The largest window that holds one of them back.
     Instant awaited_until;
     wire::BuiltBody built;  // Until it is sent.

@@ -5,6 +5,7 @@
 #include "tessera/base/time.h"
 #include "tessera/replication/wire/grant.h"
 #include "tessera/replication/wire/ranges.h"
+#include "tessera/replication/wire/shed.h"
 #include "tessera/replication/wire/stages.h"
 #include "tessera/replication/wire/whereabouts.h"
 
@@ -17,7 +18,7 @@ struct Demand {
   uint16_t senders = 1;     // For a relay's body: how many clients' sends it holds.
   // When its last caller gives up. After that it is not ordered.
   uint16_t awaited_ms = UINT16_MAX;
-  uint64_t shed = 0;  // Calls that the sender has given up unsent since its last body.
+  Shed shed;  // Since the sender's last body.
 
   static uint16_t ms_until(Instant deadline, Instant now) {
     return std::clamp<int64_t>((std::min(deadline, now + 1h) - now) / 1ms + 1, 0, UINT16_MAX);

@@ -1,27 +1,34 @@
 #include "tessera/tickets/balance/balancer.h"
 
 #include <algorithm>
-#include <set>
+#include <functional>
 
 namespace tessera::balance {
 namespace {
 
-// Loads are in means of the open groups. It acts once a group has been past one of these for so
-// long,
+// These loads are in means of the open groups. It acts once a group has been past one of these for
+// so long,
 constexpr double kHigh = 1.10;
 constexpr Duration kHighFor = 500ms;
 constexpr double kLow = 0.85;
 constexpr Duration kLowFor = 2s;
+// or once this part of the cluster's capacity has gone unused for as long while calls were shed,
+constexpr double kWasted = 0.03;
 // and then takes load off every group that is above this. The gap keeps it from flapping.
 constexpr double kEven = 1.015;
 // The levels were still on their way then, so it does that once more after this.
 constexpr Duration kSecondLookAfter = 2s;
 // Near the capacity even a little excess decides the longest waits. But moves leave about as much,
-// so this counts only while the balancer remembers no order, and while most groups have room.
+// so this counts only while the balancer remembers no order, and while some group has room.
 constexpr double kAbove = 1.035;
 constexpr Duration kAboveFor = 2s;
-// A move leaves its target at least this far below where its source was.
+// While every group is full a move sells nothing more, and only spreads the refusals. So each of
+// the waits above is this much longer, which outlasts the swings of a capacity.
+constexpr Duration kPatienceWhenFull = 4s;
+// A move leaves its target at least this far below where its source was,
 constexpr double kMargin = 0.03;
+// and by this part of the event's own load, or a large show would follow each swing of a capacity.
+constexpr double kOwnMargin = 0.15;
 // Of its source's load. An event with less is not worth a move.
 constexpr double kLeastShare = 1e-4;
 
@@ -35,6 +42,7 @@ constexpr double kMostScale = 4;
 constexpr Duration kWarmUp = 2s;
 // An event that has moved stays this long, and twice as long each time that it is moved again soon.
 constexpr Duration kRest = 10s;
+constexpr Duration kNoReturn = 30s;  // To the group that it has left.
 constexpr Duration kRestWhenDraining = 1s;
 constexpr int kMaxRepeats = 5;
 constexpr int kMaxRepeatsWhenDraining = 3;  // An operator is waiting.
@@ -48,17 +56,13 @@ constexpr double kMoveBytes = 4 * kMiB;
 // The same for each unit of its work: it grows while it is copied, and more callers pause.
 constexpr double kMoveBytesPerWork = 50;
 
-// A group that goes on shedding while it serves a step less than the mean has less room than the
-// others. One that sheds nearer the mean only shows that the cluster is full.
-constexpr double kLeastShed = 0.01;
-constexpr Duration kStrainStepAfter = 3s;
-constexpr double kStrainStep = 1.1;
-constexpr double kMostStrain = 3;
-constexpr double kStrainFadePerS = 0.002;
+bool is_weaker(const Site& one, const Site& other) {
+  return one.capacity < (1 - kOwnMargin) * other.capacity;
+}
 
-// A request costs a group about as much as a kilobyte does.
-double work_of(api::Rate rate) {
-  return static_cast<double>(rate.requests_per_s) + static_cast<double>(rate.bytes_per_s) / 1000;
+// A large show is dear to move, so it leaves a weak group for a strong one only if that sells more.
+bool is_too_weak(const Site& site, const Plan& plan) {
+  return site.sheds() && plan.mean < 1 - kWasted;
 }
 
 // Returns for how long it has held.
@@ -69,129 +73,13 @@ Duration track(Instant& since, bool holds, Instant now) {
 
 }  // namespace
 
-struct Balancer::Site {
-  GroupId id = 0;
-  const api::GroupLoad* report = nullptr;
-  double strain = 1;
-  bool in_pool = false;  // It is open, and its figures can be trusted.
-  double work = 0;
-  double scale = 1;    // Its level over its report. A stall distorts all its events' rates alike.
-  double largest = 0;  // The work of its busiest event, as reported.
-  uint64_t events = 0;
-  size_t leaving = 0;
-  uint64_t leaving_bytes = 0;
-  std::vector<const api::EventLoad*> movable;
-
-  [[nodiscard]] double work_for(const api::EventLoad& event) const {
-    return work_of(event.rate) * scale;
+void Balancer::observe(Instant now, Plan& plan) {
+  std::vector<Instant> heard(groups_.size(), kNever);
+  for (Site& site : plan.sites) {
+    heard[site.id] = std::min(groups_[site.id].heard_since, now);
+    site.in_pool = site.open() && now >= heard[site.id] + kWarmUp;
   }
-  [[nodiscard]] double load() const { return work * strain; }
-  [[nodiscard]] double least_load() const { return std::min(largest * scale, work) * strain; }
-  [[nodiscard]] double shed_share() const {
-    return static_cast<double>(report->shed_per_s) /
-           static_cast<double>(report->rate.requests_per_s + 1);
-  }
-  [[nodiscard]] bool sheds() const { return shed_share() > kLeastShed; }
-  [[nodiscard]] bool open() const { return report->state == api::GroupState::kOpen; }
-};
-
-// The groups as they will be once the moves under way, and those chosen so far, are over.
-class Balancer::Plan {
- public:
-  Plan(const Loads& loads, const std::vector<Group>& groups, Instant now) {
-    std::set<api::EventId> at_rest;
-    for (size_t id = 0; id < loads.size(); ++id) {
-      const std::optional<api::GroupLoad>& report = loads[id];
-      if (!report) continue;
-      Site& site = sites.emplace_back(Site{static_cast<GroupId>(id), &*report, groups[id].strain});
-      site.in_pool = site.open() && now >= groups[id].heard_since + kWarmUp;
-      site.work = work_of(report->rate);
-      site.events = report->events;
-      for (const api::EventLoad& event : report->hottest) {
-        if (event.bound_for) continue;
-        at_rest.insert(event.event);
-        site.largest = std::max(site.largest, work_of(event.rate));
-        if (!event.pinned && !report->spare) site.movable.push_back(&event);
-      }
-    }
-    for (Site& site : sites) {
-      for (const api::EventLoad& event : site.report->hottest) {
-        if (!event.bound_for) continue;
-        // The two reports are not of one moment, so both may have the event.
-        const auto target = std::ranges::find(sites, *event.bound_for, &Site::id);
-        shift(event, site,
-              target != sites.end() && !at_rest.contains(event.event) ? &*target : nullptr);
-      }
-    }
-  }
-
-  // What each group can be brought to. An event that is larger than this needs a group to itself,
-  // so both are left out. Groups that are then nearly idle are not worth evening out.
-  [[nodiscard]] double find_mean() const {
-    double work = 0;
-    double room = 0;
-    std::vector<const Site*> pool;
-    for (const Site& site : sites) {
-      if (!site.in_pool) continue;
-      work += site.work;
-      room += 1 / site.strain;
-      pool.push_back(&site);
-    }
-    if (pool.empty()) return 0;
-    const double plain = work / room;
-    std::ranges::sort(pool, std::greater(), &Site::least_load);
-    for (; pool.size() > 1 && pool.front()->least_load() * room > work; pool.erase(pool.begin())) {
-      work -= pool.front()->least_load() / pool.front()->strain;
-      room -= 1 / pool.front()->strain;
-    }
-    return std::max(work / room, plain / 2);
-  }
-
-  // The least loaded of those that `suits`, or null. Those that have `failed` come last, in turn.
-  template <class Suits>
-  Site* roomiest(std::span<const GroupId> failed, Suits suits) {
-    const auto rank = [&](const Site& site) {
-      const auto tried = std::ranges::find(failed, site.id);
-      return std::tuple(tried == failed.end() ? -1 : tried - failed.begin(), site.load(),
-                        site.events);
-    };
-    Site* best = nullptr;
-    for (Site& site : sites) {
-      if (suits(site) && (best == nullptr || rank(site) < rank(*best))) best = &site;
-    }
-    return best;
-  }
-
-  void move(const api::EventLoad& event, Site& from, Site& to) {
-    orders.push_back({event.event, from.id, to.id});
-    std::erase(from.movable, &event);
-    shift(event, from, &to);
-  }
-
-  std::vector<Site> sites;
-  std::vector<Order> orders;
-  double mean = 0;
-
- private:
-  static void shift(const api::EventLoad& event, Site& from, Site* to) {
-    from.work -= from.work_for(event);
-    ++from.leaving;
-    from.leaving_bytes += event.size_bytes;
-    if (to == nullptr) return;
-    to->work += from.work_for(event);
-    to->largest = std::max(to->largest, work_of(event.rate));
-    ++to->events;
-  }
-};
-
-void Balancer::observe(Instant now, const Loads& loads) {
-  const double elapsed_s = (now - std::min(std::exchange(reviewed_, now), now)) / 1.0s;
-  groups_.resize(loads.size());
-  for (size_t id = 0; id < loads.size(); ++id) {
-    Group& group = groups_[id];
-    track(group.heard_since, loads[id].has_value(), now);
-    group.strain = std::max(group.strain - kStrainFadePerS * elapsed_s, 1.0);
-  }
+  for (size_t id = 0; id < groups_.size(); ++id) groups_[id].heard_since = heard[id];
   std::erase_if(ordered_, [&](const auto& entry) { return now > entry.second.at + kRemembered; });
 }
 
@@ -215,6 +103,12 @@ bool Balancer::rests(api::EventId event, Duration rest, int most_repeats, Instan
          now < found->second.at + rest * (1 << std::min(found->second.repeats, most_repeats));
 }
 
+bool Balancer::has_just_left(const api::EventLoad& event, GroupId group) const {
+  const auto found = ordered_.find(event.event);
+  return found != ordered_.end() && found->second.order.from == group && event.arrived_ms_ago &&
+         *event.arrived_ms_ago * 1ms < kNoReturn;
+}
+
 std::span<const GroupId> Balancer::failed_targets(api::EventId event, GroupId from) const {
   const auto found = ordered_.find(event);
   if (found == ordered_.end() || found->second.order.from != from) return {};
@@ -232,7 +126,7 @@ void Balancer::drain(Plan& plan, Instant now) {
            rests(event->event, kRestWhenDraining, kMaxRepeatsWhenDraining, now))) {
         continue;
       }
-      Site* target = plan.roomiest(failed, [](const Site& site) { return site.open(); });
+      Site* target = plan.roomiest(source.work_for(*event), failed, std::mem_fn(&Site::open));
       if (target != nullptr) plan.move(*event, source, *target);
     }
   }
@@ -246,26 +140,23 @@ bool Balancer::is_uneven(const Plan& plan, Instant now) {
   };
   const bool busy = any(
       [&](const auto& site) { return site.report->rate.requests_per_s >= policy_.above_per_s; });
-  // A copy loads its groups, and trouble that most of them share says nothing of any one.
-  const bool full = 2 * std::ranges::count_if(plan.sites, &Site::sheds) > std::ssize(plan.sites);
-  const bool telling = !full && !any([](const auto& site) { return site.leaving > 0; });
-  bool uneven = false;
+  const Duration patience = plan.is_full() ? kPatienceWhenFull : 0s;
+  bool uneven = track(wasting_since_, busy && plan.find_waste() > kWasted, now) >= kLowFor;
   bool slightly = false;
   for (const Site& site : plan.sites) {
     Group& group = groups_[site.id];
     const bool counts = busy && site.in_pool;
-    const bool can_give = counts && site.load() > kEven * site.least_load();
+    const bool can_give =
+        counts &&
+        (site.load() > kEven * site.least_load() ||
+         (is_too_weak(site, plan) && any([&](auto& other) { return is_weaker(site, other); })));
     const bool high = can_give && site.load() > kHigh * mean;
-    uneven |= track(group.high_since, high, now) >= kHighFor;
-    const bool above = can_give && !full && ordered_.empty() && site.load() > kAbove * mean;
+    uneven |= track(group.high_since, high, now) >= kHighFor + patience;
+    const bool above =
+        can_give && !plan.is_full() && ordered_.empty() && site.load() > kAbove * mean;
     slightly |= track(group.above_since, above, now) >= kAboveFor;
-    uneven |= track(group.low_since, counts && site.load() < kLow * mean, now) >= kLowFor;
-    const bool strained = counts && telling && site.sheds() && !high &&
-                          site.work * (1 - site.shed_share()) * kStrainStep < mean;
-    if (track(group.strained_since, strained, now) >= kStrainStepAfter) {
-      group.strain = std::min(group.strain * kStrainStep, kMostStrain);
-      group.strained_since = now;
-    }
+    uneven |=
+        track(group.low_since, counts && site.load() < kLow * mean, now) >= kLowFor + patience;
   }
   const bool again = now >= second_look_;
   if (uneven || again) second_look_ = uneven ? now + kSecondLookAfter : kNever;
@@ -278,30 +169,36 @@ bool Balancer::may_move(const api::EventLoad& event, Instant now) const {
          !rests(event.event, kRest, kMaxRepeats, now);
 }
 
-std::optional<Balancer::Choice> Balancer::choose(Plan& plan, const Site& source, bool displacing,
-                                                 Instant now) const {
-  const double mean = plan.mean;
-  const auto excess = [&](double load) { return std::max(load - mean, 0.0); };
+std::optional<Balancer::Choice> Balancer::choose(Plan& plan, const Site& source, double goal,
+                                                 bool displacing, Instant now) const {
+  // The work that a group would have beyond its share, with so much more.
+  const auto excess = [&](const Site& site, double more) {
+    return std::max(site.work + more - goal * site.capacity, 0.0);
+  };
   std::optional<Choice> best;
   double best_gain_per_byte = 0;
   for (const api::EventLoad* event : source.movable) {
     const double work = source.work_for(*event);
     if (work < kLeastShare * source.work || !may_move(*event, now)) continue;
     const std::span<const GroupId> failed = failed_targets(event->event, source.id);
-    // Whatever its load, a group that sheds would lose calls that this source answers.
-    Site* target = plan.roomiest(failed, [&](const Site& site) {
-      return site.in_pool && site.load() <= mean && (failed.empty() || site.id != failed.back()) &&
-             (source.sheds() || !site.sheds());
+    Site* target = plan.roomiest(work, failed, [&](const Site& site) {
+      // A copy into a full group is slow, and must not hold up those that would sell more.
+      const bool has_room = !site.sheds() || (source.sheds() && site.is_below_its_limit());
+      return site.in_pool && &site != &source && site.load() <= (displacing ? kEven : 1) * goal &&
+             (has_room || plan.is_full()) && (failed.empty() || site.id != failed.back()) &&
+             !has_just_left(*event, site.id);
     });
-    if (target == nullptr || target == &source) continue;
-    double after = target->load() + work * target->strain;
+    if (target == nullptr) continue;
+    if (displacing && is_weaker(source, *target) && !is_too_weak(source, plan)) continue;
+    double added = work;
     for (const api::EventLoad* other : target->movable) {
       if (displacing && 2 * target->work_for(*other) < work && may_move(*other, now))
-        after -= target->work_for(*other) * target->strain;
+        added -= target->work_for(*other);
     }
-    if (after > source.load() - kMargin * mean) continue;
-    const double gain = excess(source.load()) - excess(source.load() - work * source.strain) -
-                        (excess(after) - excess(target->load()));
+    const double margin = std::max(kMargin * goal, kOwnMargin * work / source.capacity);
+    if (target->load() + added / target->capacity > source.load() - margin) continue;
+    const double gain = excess(source, 0) - excess(source, -work) -
+                        std::max(excess(*target, added) - excess(*target, 0), 0.0);
     const double gain_per_byte =
         gain / (kMoveBytes + work * kMoveBytesPerWork + static_cast<double>(event->size_bytes));
     if (gain_per_byte > best_gain_per_byte) {
@@ -312,8 +209,7 @@ std::optional<Balancer::Choice> Balancer::choose(Plan& plan, const Site& source,
   return best;
 }
 
-bool Balancer::even_out(Plan& plan, Instant now) {
-  const double mean = plan.mean;
+bool Balancer::bring_down(Plan& plan, double goal, bool displacing, Instant now) const {
   std::vector<Site*> sources;
   for (Site& site : plan.sites) {
     if (site.in_pool) sources.push_back(&site);
@@ -321,9 +217,10 @@ bool Balancer::even_out(Plan& plan, Instant now) {
   bool more = false;
   while (!sources.empty()) {
     Site& source = **std::ranges::max_element(sources, {}, &Site::load);
-    if (source.load() <= kEven * mean) break;
-    std::optional<Choice> choice = choose(plan, source, false, now);
-    if (!choice && source.load() > kHigh * mean) choice = choose(plan, source, true, now);
+    if (source.load() <= kEven * goal) break;
+    std::optional<Choice> choice = choose(plan, source, goal, false, now);
+    if (!choice && displacing && source.leaving == 0 && source.load() > kHigh * goal)
+      choice = choose(plan, source, goal, true, now);
     if (choice && source.leaving < kMaxLeaving && source.leaving_bytes < kMaxLeavingBytes) {
       plan.move(*choice->event, source, *choice->target);
     } else {
@@ -334,15 +231,28 @@ bool Balancer::even_out(Plan& plan, Instant now) {
   return more;
 }
 
+bool Balancer::even_out(Plan& plan, Instant now) const {
+  bool more = bring_down(plan, plan.mean, false, now);
+  // The busiest groups may have had nothing that fits. Room is then filled from any that sheds.
+  if (plan.mean > 1) more |= bring_down(plan, 1, false, now);
+  if (!more) more = bring_down(plan, plan.mean, true, now);
+  // Such a group takes no events until its limit is known, and may then have a right to more.
+  return more || std::ranges::any_of(plan.sites, [&](const Site& site) {
+           return site.in_pool && site.sheds() && !site.is_full() && site.load() < kLow * plan.mean;
+         });
+}
+
 std::vector<Order> Balancer::review(Instant now, const Loads& loads) {
-  observe(now, loads);
-  Plan plan(loads, groups_, now);
+  groups_.resize(loads.size());
+  Plan plan(loads);
+  observe(now, plan);
   steady(plan);
   drain(plan, now);
   if (policy_.balances && is_uneven(plan, now)) {
     unfinished_ = even_out(plan, now);
     // The next reports may not show these orders yet.
     for (Group& group : groups_) group.high_since = group.above_since = group.low_since = kNever;
+    wasting_since_ = kNever;
   }
   for (const Site& site : plan.sites) groups_[site.id].work.shift_to(site.work);
   for (const Order& order : plan.orders) {

@@ -3,20 +3,10 @@
 #include <map>
 #include <span>
 
-#include "tessera/tickets/api/load.h"
 #include "tessera/tickets/balance/level.h"
+#include "tessera/tickets/balance/plan.h"
 
 namespace tessera::balance {
-
-// By group, from each leader that gave one.
-using Loads = std::vector<std::optional<api::GroupLoad>>;
-
-struct Order {
-  api::EventId event = 0;
-  GroupId from = 0;
-  GroupId to = 0;
-  bool operator==(const Order&) const = default;
-};
 
 struct Policy {
   bool balances = true;  // If not, it only empties the groups that are being drained.
@@ -24,8 +14,9 @@ struct Policy {
   uint64_t above_per_s = 5000;
 };
 
-// Decides which events to move. It has no sockets, clocks or threads, and nothing that it remembers
-// is needed for more than a few seconds, so a new one can take over at any time.
+// Decides which events to move, so that each group is offered the same part of its capacity. Then
+// no group sheds while another has room. It has no sockets, clocks or threads, and nothing that it
+// remembers is needed for more than a few seconds, so a new one can take over at any time.
 class Balancer {
  public:
   static constexpr Duration kPeriod = 250ms;
@@ -39,11 +30,9 @@ class Balancer {
   struct Group {
     Level work;  // With the moves under way counted as made.
     Instant heard_since = kNever;
-    Instant strained_since = kNever;
     Instant high_since = kNever;
     Instant above_since = kNever;
     Instant low_since = kNever;
-    double strain = 1;  // What its load counts for. It is above 1 if it has less room than others.
   };
   struct Ordered {
     Instant at;
@@ -51,26 +40,27 @@ class Balancer {
     int repeats = 0;
     std::vector<GroupId> targets;  // Of the orders in a row from this source, the latest last.
   };
-  struct Site;
-  class Plan;
   struct Choice {
     const api::EventLoad* event = nullptr;
     Site* target = nullptr;
   };
 
-  void observe(Instant now, const Loads& loads);
+  void observe(Instant now, Plan& plan);
   // Replaces each group's work, as it was reported, by its level.
   void steady(Plan& plan);
   void drain(Plan& plan, Instant now);
   [[nodiscard]] bool is_uneven(const Plan& plan, Instant now);
-  // Returns whether it has left moves for later.
-  [[nodiscard]] bool even_out(Plan& plan, Instant now);
+  // These two return whether they have left moves for later.
+  [[nodiscard]] bool even_out(Plan& plan, Instant now) const;
+  // Takes events from the groups whose load is above `goal`, for those below it.
+  [[nodiscard]] bool bring_down(Plan& plan, double goal, bool displacing, Instant now) const;
   // The source's move with the most relief for each byte. With `displacing` the target may be
   // overfilled, as far as it can pass on much smaller events.
-  [[nodiscard]] std::optional<Choice> choose(Plan& plan, const Site& source, bool displacing,
-                                             Instant now) const;
+  [[nodiscard]] std::optional<Choice> choose(Plan& plan, const Site& source, double goal,
+                                             bool displacing, Instant now) const;
   [[nodiscard]] bool may_move(const api::EventLoad& event, Instant now) const;
   [[nodiscard]] bool rests(api::EventId event, Duration rest, int most_repeats, Instant now) const;
+  [[nodiscard]] bool has_just_left(const api::EventLoad& event, GroupId group) const;
   // Where the orders that have come to nothing sent the event, the latest last.
   [[nodiscard]] std::span<const GroupId> failed_targets(api::EventId event, GroupId from) const;
 
@@ -78,7 +68,7 @@ class Balancer {
   std::vector<Group> groups_;
   Level total_work_;
   std::map<api::EventId, Ordered> ordered_;
-  Instant reviewed_ = kNever;
+  Instant wasting_since_ = kNever;
   Instant second_look_ = kNever;
   bool unfinished_ = false;
 };

@@ -1,2 +1,2 @@
-tessera_module(moves USES tenants LIBS absl::btree absl::flat_hash_map
+tessera_module(moves USES balance tenants LIBS absl::btree absl::flat_hash_map
   PRIVATE_LIBS fmt::fmt)

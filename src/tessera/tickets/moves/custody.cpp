@@ -422,7 +422,10 @@ Agenda Custody::agenda() const {
   for (const api::EventId event : holdings_.tenants.in_transit()) {
     const Residence known = holdings_.tenants.residence_of(event);
     const GroupId source = known.stay == Stay::kArriving ? known.peer : group_;
-    agenda.transits.push_back({{event, known.epoch, source}, known});
+    const bool leaves = known.stay == Stay::kHere && holdings_.tenants.is_live(event);
+    agenda.transits.push_back({{event, known.epoch, source},
+                               known,
+                               leaves ? size_of(*holdings_.tenants.find(event), 0) : 0});
   }
   return agenda;
 }
@@ -446,15 +449,24 @@ NoteHomes Custody::homes(uint64_t& after) const {
   return note;
 }
 
-api::GroupLoad Custody::load(Instant now, uint64_t shed) {
+api::GroupLoad Custody::load(Instant now, const Meter::Usage& usage) {
   const Standing& standing = holdings_.standing;
   const auto sells_here = [&](api::EventId event) {
     const Residence* known = holdings_.tenants.record_of(event);
     return holdings_.tenants.is_live(event) && (known == nullptr || known->stay == Stay::kHere);
   };
-  std::vector<Meter::Reading> readings = holdings_.meter.read(now, shed);
-  std::erase_if(readings,
-                [&](const Meter::Reading& reading) { return !sells_here(reading.event); });
+  std::vector<Meter::Reading> readings = holdings_.meter.read(now, usage);
+  // To look up every busy event would hold up the sale, so the quieter ones count unchecked.
+  const auto checked =
+      readings.begin() + std::min<ptrdiff_t>(4 * kEventsInLoad, std::ssize(readings));
+  std::ranges::partial_sort(readings, checked, std::greater(), [](const Meter::Reading& reading) {
+    return std::pair(reading.rate.requests_per_s, reading.event);
+  });
+  const auto gone = std::remove_if(readings.begin(), checked, [&](const Meter::Reading& reading) {
+    return !sells_here(reading.event);
+  });
+  const size_t hottest = std::min<size_t>(kEventsInLoad, gone - readings.begin());
+  readings.erase(gone, checked);
   api::GroupLoad load{.state = shown_state(),
                       .events = holdings_.tenants.event_count(),
                       .arrivals = standing.own().arrivals,
@@ -462,6 +474,7 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
                       .spare = holdings_.group.is_spare() && !holdings_.group.is_unsettled(),
                       .groups = holdings_.catalogue.noted_groups(),
                       .stalls = stalls_};
+  if (holdings_.format() >= api::kCapacityFormat) load.capacity = holdings_.meter.capacity();
   if (is_unheard()) load.stalls.emplace_back(format_3::kWhyUnheard);
   // Until its first entry, it does not know yet that it is new.
   if (holdings_.group.time() == 0 && group_ != api::kHeir) load.state = GroupState::kWaiting;
@@ -486,11 +499,7 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
     if (known.arrival > 0 && known.since <= holdings_.group.time())
       load.hottest.back().arrived_ms_ago = holdings_.group.time() - known.since;
   };
-  const auto most = readings.begin() + std::min<ptrdiff_t>(kEventsInLoad, std::ssize(readings));
-  std::ranges::partial_sort(readings, most, std::greater(), [](const Meter::Reading& reading) {
-    return std::pair(reading.rate.requests_per_s, reading.event);
-  });
-  std::for_each(readings.begin(), most, list);
+  std::ranges::for_each(std::span(readings).first(hottest), list);
   for (const api::EventId event : holdings_.tenants.in_transit()) {
     if (!sells_here(event)) {
       load.events -= holdings_.tenants.is_live(event) ? 1 : 0;

@@ -16,6 +16,7 @@ struct Agenda {
   struct Transit {
     Attempt attempt;
     Residence residence;
+    uint64_t size_bytes = 0;  // Roughly, of one that is leaving.
   };
 
   Uid pass;
@@ -146,7 +147,7 @@ class Custody {
   // For `load` to pass on.
   void note_stalls(std::vector<std::string> stalls) { stalls_ = std::move(stalls); }
   // As Meter::read.
-  api::GroupLoad load(Instant now, uint64_t shed);
+  api::GroupLoad load(Instant now, const Meter::Usage& usage);
   [[nodiscard]] Agenda agenda() const;
   std::optional<Round> next_round(const Attempt& attempt, inventory::CopyStage stage) {
     return departures_.next_round(attempt, stage);

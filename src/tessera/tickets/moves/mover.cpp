@@ -291,8 +291,13 @@ void Mover::settle(const std::shared_ptr<Job>& job) {
   }
 }
 
-void Mover::send_off(const std::shared_ptr<Job>& job, size_t& under_way) {
-  const auto& [attempt, residence] = job->transit;
+double Mover::weight_of(const Job& job) const {
+  return job.transit.size_bytes < limits_.small_bytes ? 1.0 / 8 : 1;
+}
+
+void Mover::send_off(const std::shared_ptr<Job>& job, double& under_way) {
+  const Attempt& attempt = job->transit.attempt;
+  const Residence& residence = job->transit.residence;
   if (role_ == Role::kAssists && job->frozen > now_ - kAssistAfter) return;
   if (job->shipment) {
     job->verdict = job->shipment->verdict();
@@ -340,8 +345,8 @@ void Mover::send_off(const std::shared_ptr<Job>& job, size_t& under_way) {
     // If it has been written off, the event would sell on at its target.
     if (needs_heir_ <= now_ - kStalledAfter)
       run(errand, group_, Undo{attempt, MoveProblem::kUnreachable});
-  } else if (under_way < limits_.moves) {
-    ++under_way;
+  } else if (under_way < static_cast<double>(limits_.moves)) {
+    under_way += weight_of(*job);
     job->claimed = now_;
     run(errand, group_, Claim{attempt, name_, std::move(names)});
   }
@@ -388,12 +393,13 @@ Instant Mover::poll(Instant now, bool log_rests) {
   if (now > std::exchange(now_, now) + limits_.patience) {
     for (const auto& [event, job] : jobs_) job->changed = now;
   }
-  size_t under_way = std::ranges::count_if(jobs_, [&](const auto& entry) {
-    const Job& job = *entry.second;
-    const Residence& residence = job.transit.residence;
-    return job.shipment || (residence.bound_for && residence.stay == Stay::kHere &&
-                            (residence.mover == name_ || job.errand.busy || now < job.errand.due));
-  });
+  double under_way = 0;
+  for (const auto& [event, job] : jobs_) {
+    const Residence& residence = job->transit.residence;
+    const bool claimed = residence.bound_for && residence.stay == Stay::kHere &&
+                         (residence.mover == name_ || job->errand.busy || now < job->errand.due);
+    if (job->shipment || claimed) under_way += weight_of(*job);
+  }
   for (const auto& [event, job] : jobs_) send_off(job, under_way);
   Instant next = settler_ ? settler_->poll(agenda_, now) : send_pieces();
   Instant visit_due = visited_ + (now < eager_until_ ? kEagerVisitGap : kIdleVisitGap);

@@ -20,6 +20,9 @@ class Mover {
   static constexpr Duration kAssistAfter = 1500ms;
   // What has waited this long for another group is reported.
   static constexpr Duration kStalledAfter = 3s;
+  // Its client counts as this many in a full group. With one client's share among fifty, the copy
+  // of a busy event would never catch up.
+  static constexpr uint8_t kWindows = 4;
 
   // `name` is not 0, and no other mover has had it.
   Mover(GroupId group, uint64_t name, Role role, MoveLimits limits, MoverPorts& ports);
@@ -61,7 +64,9 @@ class Mover {
   void end_job(const Job& job);
   void run(const std::shared_ptr<Errand>& errand, GroupId to, const Step& step,
            std::function<void(const api::StepTaken&)> then = {});
-  void send_off(const std::shared_ptr<Job>& job, size_t& under_way);
+  // What it counts for among the moves under way.
+  [[nodiscard]] double weight_of(const Job& job) const;
+  void send_off(const std::shared_ptr<Job>& job, double& under_way);
   void settle(const std::shared_ptr<Job>& job);
   // Returns false once the heir has them all.
   bool send_refusals();

@@ -11,7 +11,9 @@ struct MoveLimits {
   size_t bytes_per_s = 64 * kMiB;
   size_t window_bytes = 2 * kMiB;  // Unanswered, also for all together.
   size_t piece_bytes = 48 * kKiB;  // It fits a body of the usual size.
-  size_t moves = 8;
+  size_t moves = 8;                // At once.
+  // The move of a smaller event mostly waits for its steps' commits, so it counts as an eighth.
+  size_t small_bytes = 256 * kKiB;
   // Well over a change of leader.
   Duration patience = 8s;
 };

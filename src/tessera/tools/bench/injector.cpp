@@ -99,7 +99,8 @@ bool Injector::try_to_strike(Strike strike, GroupId group) {
   std::vector<admin::Target> victims = choose_victims(fault, group, survey(group));
   if (victims.empty()) return false;
   const bool whole_group = fault.action == Action::kRestartGroup;
-  if (!whole_group) strike.victim = victims.front().replica;
+  if (!whole_group && fault.target != workload::Target::kAll)
+    strike.victim = victims.front().replica;
   const Duration at = elapsed();
   strike.at = at;
   const Duration lasts = fault.lasts.value_or(whole_group ? 0s : plan_.workload.duration);
@@ -141,7 +142,8 @@ std::vector<admin::Target> Injector::choose_victims(const workload::Fault& fault
     if (report->role == Role::kFollower) followers.push_back(target);
   }
 
-  const bool whole_group = fault.action == Action::kRestartGroup;
+  const bool whole_group =
+      fault.action == Action::kRestartGroup || fault.target == workload::Target::kAll;
   const size_t needed = whole_group ? reports.size() : reports.size() / 2 + 2;
   if (plan_.spare_a_majority && healthy < needed) return {};
   if (whole_group) return admin_.targets(group);
@@ -167,7 +169,8 @@ void Injector::begin(Active& active) {
     case Action::kLossy:
       return send_faults(victim);
     case Action::kStutter:
-      active.stutter = stutter(testbed_, victim, active.strike.fault, plan_.workload.seed);
+      for (const admin::Target one : active.victims)
+        active.stutters.push_back(stutter(testbed_, one, active.strike.fault, plan_.workload.seed));
   }
 }
 
@@ -184,7 +187,7 @@ void Injector::wipe(admin::Target victim) {
 
 void Injector::end(Active active) {
   const Action action = active.strike.fault.action;
-  active.stutter = {};
+  active.stutters.clear();
   const bool injected = action == Action::kIsolate || action == Action::kSlowDisk ||
                         action == Action::kLossy || action == Action::kStutter;
   for (const admin::Target victim : active.victims) {

@@ -33,7 +33,7 @@ class Injector {
     Strike strike;
     std::vector<admin::Target> victims;
     Duration until{};
-    std::jthread stutter;
+    std::vector<std::jthread> stutters;
   };
   // What a group's replicas say of themselves, by number. Absent for those that don't answer.
   using Reports = std::vector<std::optional<replica::Report>>;

@@ -223,6 +223,8 @@ Fault read_fault(Fields& fields) {
   fields.finish();
   if ((share || stops) && fault.action != Action::kStutter)
     fields.fail(share ? "share" : "stops_ms", "goes only with action = \"stutter\"");
+  if (fault.target == Target::kAll && fault.action != Action::kStutter)
+    fields.fail("target", "can be \"all\" only with action = \"stutter\"");
   if (fault.stops.high == 0us) fields.fail("stops_ms", "must end above 0");
   if (sync_delay && fault.action != Action::kSlowDisk) {
     fields.fail("sync_delay_ms", "goes only with action = \"slow_disk\"");

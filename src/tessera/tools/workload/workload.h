@@ -122,7 +122,7 @@ enum class Action : uint8_t {
   kLossy,
   kStutter
 };
-enum class Target : uint8_t { kLeader, kFollower };
+enum class Target : uint8_t { kLeader, kFollower, kAll };
 enum class GroupChoice : uint8_t { kBusiest, kAll, kNumbered };
 
 struct Fault {
@@ -162,7 +162,7 @@ struct Workload {
 // The words that a file uses, in the order of each enum.
 inline const std::vector<std::string_view> kPayloadKindNames = {"random", "json"};
 inline const std::vector<std::string_view> kIdKindNames = {"counted", "random"};
-inline const std::vector<std::string_view> kTargetNames = {"leader", "follower"};
+inline const std::vector<std::string_view> kTargetNames = {"leader", "follower", "all"};
 inline const std::vector<std::string_view> kActionNames = {
     "kill", "pause", "isolate", "wipe", "restart_group", "slow_disk", "lossy", "stutter"};
 
