@@ -92,7 +92,7 @@ void Shipment::take(std::optional<Round> round, Instant now) {
                                                                      : MoveProblem::kInterrupted;
   round_ = std::move(round);
   round_began_ = now;
-  round_bytes_ = 0;
+  round_bytes_ = crates_ = 0;
   load_allowance_ = round_ ? kSlowestLoad * round_->pause() : 0us;
   ++rounds_;
 }
@@ -123,7 +123,9 @@ void Shipment::end_round(Instant now) {
   const auto answered = [&](int64_t pieces) {
     return letters_.empty() || letters_.begin()->first >= pieces;
   };
-  const bool close = now <= round_began_ + kShortRound || rounds_ > kMaxRounds;
+  // Its last crate is the empty one. The rest of its time went on other moves' turns.
+  const bool small = crates_ <= 2 && round_bytes_ <= limits_.piece_bytes;
+  const bool close = small || now <= round_began_ + kShortRound || rounds_ > kMaxRounds;
   // Once the target has loaded the event, it is alive and has little left to do.
   if (freezing_ || !close || !answered(whole_pieces_)) return;
   // A frozen event must not wait for a piece that can be shed.
@@ -138,6 +140,8 @@ void Shipment::end_round(Instant now) {
 size_t Shipment::send_piece(Instant now) {
   if (!round_) return 0;
   if (crate_sent_ == crate_.size()) {
+    // A round waits behind the source's queue of requests, and no further round would shorten that.
+    if (crates_++ == 0) round_began_ = now;
     // Short of a piece, so that its last item seldom makes it two.
     crate_ = round_->pack(limits_.piece_bytes * 3 / 4);
     crate_sent_ = 0;

@@ -86,6 +86,7 @@ class Shipment : public std::enable_shared_from_this<Shipment> {
   uint64_t rounds_ = 0;  // Since the image, once that has gone.
   Instant round_began_;
   uint64_t round_bytes_ = 0;
+  uint64_t crates_ = 0;  // That this round has packed.
   uint64_t bytes_to_beat_ = UINT64_MAX;
   Instant losing_since_ = kNever;  // No round has gained on the event since then.
   Instant piece_due_;
