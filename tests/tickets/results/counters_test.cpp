@@ -14,7 +14,7 @@ using Pairs = std::vector<std::pair<uint64_t, uint64_t>>;
 
 // Mostly the next one, but some are skipped, some come late, and a few are far off.
 uint64_t draw_counter(std::mt19937_64& random, uint64_t highest) {
-  const uint64_t reach = std::array{1, 1, 1, 3, 20, 200}[random() % 6];
+  const uint64_t reach = std::array{1, 1, 1, 3, 20, 200, 200, 5000}[random() % 8];
   const uint64_t step = 1 + random() % reach;
   if (random() % 3 == 0) return highest > step ? highest - step : 1;
   return highest + std::min(step, UINT64_MAX - highest);
@@ -31,7 +31,7 @@ TEST(Seen, KnowsWhatASetKnowsAlsoAfterItIsSaved) {
     std::mt19937_64 random(seed);
     Seen seen;
     std::set<uint64_t> used;
-    const std::array<uint64_t, 4> firsts{1, 64, 1000, UINT64_MAX - 500};
+    const std::array<uint64_t, 4> firsts{1, 64, 1000, UINT64_MAX - 20'000};
     for (int step = 0; step < 400; ++step) {
       const uint64_t counter = step == 0 ? firsts[seed % 4] : draw_counter(random, seen.highest());
       const bool is_new = used.insert(counter).second;
@@ -48,6 +48,27 @@ TEST(Seen, KnowsWhatASetKnowsAlsoAfterItIsSaved) {
       ASSERT_EQ(seen.has_gaps(), !gaps.empty());
       if (random() % 10 == 0) seen = Seen(seen.highest(), seen.gaps());
     }
+  }
+}
+
+// As checkpoints do, which each add a few counters to the saved gaps.
+TEST(Seen, SavesABoundedListAndNeverTakesAForgottenGapForUsed) {
+  constexpr uint64_t kLast = 8 * Seen::kMaxGaps;
+  for (const uint64_t saved_every : {uint64_t{100}, kLast}) {
+    Seen seen;
+    for (uint64_t counter = 2; counter <= kLast; counter += 2) {
+      seen.add(counter);
+      if (counter % saved_every != 0) continue;
+      ASSERT_LE(seen.gaps().ranges.size(), Seen::kMaxGaps);
+      seen = Seen(seen.highest(), seen.gaps());
+    }
+    for (uint64_t counter = 1; counter <= kLast; ++counter) {
+      const auto truth = counter % 2 == 0 ? Seen::Verdict::kSeen : Seen::Verdict::kNew;
+      const bool is_old = counter + Seen::kMaxGaps <= kLast;
+      ASSERT_TRUE(seen.check(counter) == truth ||
+                  (is_old && seen.check(counter) == Seen::Verdict::kUnsure));
+    }
+    EXPECT_EQ(seen.check(1), Seen::Verdict::kUnsure);
   }
 }
 
@@ -78,7 +99,6 @@ TEST(Period, FindsAndListsCountersInAnyOrderWhileTwoTakeTurns) {
         ASSERT_TRUE(found == nullptr || found->stamp.position == kept[which].at(id));
       }
     }
-    open.settle();
     open.spell_out();
     Positions spelled;
     for (size_t number = 0; number < open.series_count(); ++number) {

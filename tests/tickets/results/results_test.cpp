@@ -184,7 +184,7 @@ TEST_F(ResultsTest, AnEventThatIsUsedAgainGetsNoResultFromBeforeItsDrop) {
   results_of(2).forget();
   age();
   // The gap is too old to be listed, so the stored results decide.
-  for (uint64_t gaps = 1; gaps <= Seen::kMaxGaps + 1; ++gaps) send(2, 1, 1 + 2 * gaps);
+  for (uint64_t gaps = 1; gaps <= 2 * Seen::kMaxGaps; ++gaps) send(2, 1, 1 + 2 * gaps);
   const auto before = runs_;
   send(2, 1, 2);
   EXPECT_EQ(runs_, before + 1);
@@ -317,7 +317,6 @@ class SaverTest : public testing::Test {
       period.add(caller_, hint, seen_, counter, {});
       seen_.add(counter);
     }
-    period.settle();
     period.spell_out();
     CountingView before;
     before.below = backend_.view();

@@ -38,7 +38,11 @@ class FreeSeats {
   [[nodiscard]] api::SeatRuns lowest(uint32_t count, Filter filter) const;
 
   // For Lookahead: the strip in which best() would look without a filter, if that is quick to tell.
-  void prefetch_guess() const { parties_.prefetch_top(); }
+  // The first two load what it needs, one after the other.
+  void prefetch_index() const { parties_.prefetch_top(); }
+  void prefetch_guess(uint32_t count) const {
+    if (count - 1 < PartyIndex::kMostParty) parties_.prefetch_first(count);
+  }
   [[nodiscard]] std::optional<uint32_t> guess_strip(uint32_t count) const;
   void prefetch_flip(uint32_t strip) const;
 

@@ -46,6 +46,8 @@ Slot Holds::add(HoldNumber number, UnixMs deadline) {
   const Slot slot = first_free_ == kNoSlot ? slots_.size() : first_free_;
   Hold& hold = first_free_ == kNoSlot ? slots_.push_back({}) : slots_[slot];
   first_free_ = hold.older;
+  // The look-ahead fetches one slot of each event, and a busy event's batch takes several.
+  prefetch(first_free_ == kNoSlot ? &hold + 1 : &slots_[first_free_]);
   hold.number = number;
   hold.due = due_at(deadline);
   ++live_;

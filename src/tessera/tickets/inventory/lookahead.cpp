@@ -95,7 +95,7 @@ void Lookahead::run_expiries(UnixMs now, size_t each) {
 void Lookahead::start(Opening& opening) {
   const FreeSeats& free = opening.event->state().stock().free_seats();
   if (opening.party > free.count()) return void(opening.party = 0);
-  free.prefetch_guess();
+  free.prefetch_index();
   prefetch_grant(*opening.event, opening.buyer);
 }
 
@@ -142,7 +142,7 @@ void Lookahead::finish(const Closing& closing) {
   if (!hold.places.seats.empty()) state.stock().prefetch_seat(hold.places.seats[0].first);
 }
 
-[[gnu::noinline]] void Lookahead::run() {
+[[gnu::noinline]] void Lookahead::start() {
   cipher_.decipher(holds_);
   for (size_t i = 0; i < holds_.size(); ++i) closings_[i].number = holds_[i].value;
   holds_.clear();
@@ -158,10 +158,18 @@ void Lookahead::finish(const Closing& closing) {
   }
   for (const Claim& claim : claims_) start(claim);
   for (Opening& opening : openings_) start(opening);
+}
+
+[[gnu::noinline]] void Lookahead::go_on() {
   for (Closing& closing : closings_) fetch_hold(closing);
+  for (const Opening& opening : openings_)
+    opening.event->state().stock().free_seats().prefetch_guess(opening.party);
   for (const Claim& claim : claims_) finish(claim);
-  for (const Opening& opening : openings_) finish(opening);
+}
+
+[[gnu::noinline]] void Lookahead::finish() {
   for (const Closing& closing : closings_) finish(closing);
+  for (const Opening& opening : openings_) finish(opening);
   openings_.clear();
   claims_.clear();
   closings_.clear();

@@ -21,7 +21,7 @@ class Lookahead {
  public:
   explicit Lookahead(const HoldCipher& cipher) : cipher_(cipher) {}
 
-  // The caller prefetches the event, which must live until run(). Its ID comes apart, since the
+  // The caller prefetches the event, which must live until finish(). Its ID comes apart, since the
   // event is not in cache yet.
   void add(const Event& event, api::EventId id, const api::HoldBest& best);
   void add(const Event& event, api::EventId id, const api::HoldSeats& named);
@@ -30,8 +30,11 @@ class Lookahead {
   void add(const Event& event, api::EventId id, const api::Purchase& purchase);
   void add(const Event& event, api::EventId id, const api::HoldPackage& package);
   void add(const Event& event, api::EventId id, const api::JoinList& join);
-  // Follows the chains that were added, and forgets them.
-  void run();
+  // These follow the chains that were added, and the last forgets them. Each starts loads that the
+  // next one needs, so the caller does well to have other work between them.
+  void start();
+  void go_on();
+  void finish();
   // The same for up to `each` holds of each event that are due. No commands may be waiting.
   void add_expiry(const Event& event);
   void run_expiries(UnixMs now, size_t each);

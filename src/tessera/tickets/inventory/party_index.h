@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <boost/container/static_vector.hpp>
@@ -34,16 +35,19 @@ class PartyIndex {
   void set(uint32_t strip, uint64_t lengths);
   // The first strip that has one of choices_of(party)[choice]. `party` is up to kMostParty.
   [[nodiscard]] std::optional<uint32_t> first(uint32_t party, size_t choice) const {
-    const auto word = [&](uint32_t node) { return nodes_[node].sets[choice][party - 1]; };
-    if (word(level_starts_.back()) == 0) return std::nullopt;
-    uint32_t at = 0;
-    for (size_t level = level_starts_.size(); level-- > 0;)
-      at = at * kFanOut + std::countr_zero(uint32_t{word(level_starts_[level] + at)});
-    return at;
+    return descend(party, choice, 0);
   }
 
-  // The levels above the leaves are a few lines, which every change of the event uses.
-  void prefetch_top() const { prefetch(&nodes_.back()); }
+  // The last nodes, which are all but the leaves of 50,000 seats.
+  void prefetch_top() const {
+    const size_t count = std::min<size_t>(nodes_.size(), 9);
+    prefetch(&nodes_[nodes_.size() - count], count * sizeof(Node));
+  }
+  // A while after that: the leaf that `first` would end in, with the first choice that has one.
+  void prefetch_first(uint32_t party) const {
+    const size_t choice = nodes_.back().sets[0][party - 1] != 0 ? 0 : 1;
+    prefetch(&nodes_[descend(party, choice, 1).value_or(0)]);
+  }
   void prefetch_set(uint32_t strip) const { prefetch(&nodes_[strip / kFanOut]); }
 
  private:
@@ -52,6 +56,17 @@ class PartyIndex {
   struct alignas(2 * sizeof(Words)) Node {
     Words sets[2];  // By choice. A std::array would drop the type's attribute.
   };
+
+  // Takes the set's first member in each level down to `lowest`, and returns its number there.
+  [[nodiscard]] std::optional<uint32_t> descend(uint32_t party, size_t choice,
+                                                size_t lowest) const {
+    const auto word = [&](uint32_t node) { return nodes_[node].sets[choice][party - 1]; };
+    if (word(level_starts_.back()) == 0) return std::nullopt;
+    uint32_t at = 0;
+    for (size_t level = level_starts_.size(); level-- > lowest;)
+      at = at * kFanOut + std::countr_zero(uint32_t{word(level_starts_[level] + at)});
+    return at;
+  }
 
   std::vector<Node> nodes_;
   // Leaves first. The last level is one node.

@@ -33,7 +33,7 @@ class StableVector {
   static size_t highest_bit_of(uint32_t at) { return 63 ^ std::countl_zero(at + kFirstChunk); }
   static size_t chunk_of(uint32_t at) { return highest_bit_of(at) - highest_bit_of(0); }
   static size_t offset_of(uint32_t at) {
-    return (at + kFirstChunk) ^ uint64_t { 1 } << highest_bit_of(at);
+    return (at + kFirstChunk) ^ (uint64_t{1} << highest_bit_of(at));
   }
 
   uint32_t size_ = 0;

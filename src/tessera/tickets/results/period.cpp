@@ -16,14 +16,6 @@ constexpr size_t kKeysAppendedAhead = 16;
 // At most, on average. Only repeats walk a chain, and few chains stay in the cache.
 constexpr size_t kKeysPerChain = 4;
 
-// Most late counters are only just late, and a search of all ranges would miss the cache.
-auto first_at_least(const Period::Series& series, uint64_t first) {
-  const auto& ranges = series.ranges;
-  const bool just_late = ranges.size() > 2 && ranges[ranges.size() - 3].first < first;
-  return std::partition_point(just_late ? ranges.end() - 2 : ranges.begin(), ranges.end(),
-                              [&](const Period::Range& range) { return range.first < first; });
-}
-
 }  // namespace
 
 const Period::Record* Period::keep(const Outcome& outcome, state::Arena& arena) {
@@ -49,44 +41,66 @@ uint32_t Period::start_block() {
   return number;
 }
 
+const Period::Range& Period::likely_range(const Series& series, uint64_t newest, uint64_t counter) {
+  const uint64_t behind = newest / kBlockCounters - std::min(counter, newest) / kBlockCounters;
+  const size_t last = series.ranges.size() - 1;
+  return series.ranges[last - std::min<uint64_t>(behind, last)];
+}
+
+const Period::Range* Period::range_for(const Series& series, uint64_t newest, uint64_t counter) {
+  const uint64_t first = counter - counter % kBlockCounters;
+  const Range& likely = likely_range(series, newest, counter);
+  if (likely.first == first) return &likely;
+  return std::ranges::lower_bound(series.ranges, first, {}, &Range::first);
+}
+
 [[gnu::noinline]] uint32_t Period::block_for(const Caller& caller, Hint& hint, const Seen& seen,
                                              uint64_t counter) {
-  const uint64_t first = counter - counter % kBlockCounters;
-  const bool is_highest = counter / kBlockCounters >= seen.highest() / kBlockCounters;
   if (hint.generation != generation_) {
     const uint32_t before = hint.generation + 1 == generation_ ? hint.series : kNone;
     hint = {generation_, start_series(caller, seen), before};
-  } else if (is_highest) {
-    hint.block = start_block();
-    unfiled_[unfiled_count_] = {{first, hint.block}, &series_[hint.series]};
-    if (++unfiled_count_ == unfiled_.size()) settle();
-    return hint.block;
-  } else {
-    settle();
   }
   Series& series = series_[hint.series];
-  const auto* range = first_at_least(series, first);
+  const uint64_t first = counter - counter % kBlockCounters;
+  const bool is_newest = counter / kBlockCounters >= seen.highest() / kBlockCounters;
+  if (is_newest || series.ranges.empty()) {
+    const uint32_t block = start_block();
+    series.ranges.push_back({first, block});
+    if (is_newest) hint.block = block;
+    return block;
+  }
+  const Range* range = range_for(series, seen.highest(), counter);
   if (range == series.ranges.end() || range->first != first)
     range = series.ranges.insert(range, {first, start_block()});
-  if (is_highest) hint.block = range->block;
   return range->block;
 }
 
 void Period::add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
                  const Outcome& outcome) {
-  const bool has_block = hint.generation == generation_ && hint.block != kNone &&
-                         (counter ^ seen.highest()) < kBlockCounters;
-  const uint32_t block = has_block ? hint.block : block_for(caller, hint, seen, counter);
+  const uint32_t block =
+      has_block(hint, seen, counter) ? hint.block : block_for(caller, hint, seen, counter);
   blocks_[block][counter % kBlockCounters] = keep(outcome);
   ++record_count_;
 }
 
-void Period::settle() {
-  if (unfiled_count_ == 0) return;
-  const std::span unfiled(unfiled_.data(), std::exchange(unfiled_count_, 0));
-  for (const Unfiled& next : unfiled) prefetch(&next.series->ranges);
-  for (const Unfiled& next : unfiled) prefetch(next.series->ranges.end());
-  for (const auto& [range, series] : unfiled) series->ranges.push_back(range);
+bool Period::prefetch_add(const Hint& hint, const Seen& seen, uint64_t counter) const {
+  if (has_block(hint, seen, counter)) {
+    prefetch(&blocks_[hint.block][counter % kBlockCounters]);
+    return false;
+  }
+  if (hint.generation != generation_) return false;
+  prefetch(&series_[hint.series].ranges);
+  return true;
+}
+
+void Period::prefetch_range(const Hint& hint, const Seen& seen, uint64_t counter) const {
+  prefetch(&likely_range(series_[hint.series], seen.highest(), counter));
+}
+
+void Period::prefetch_place(const Hint& hint, const Seen& seen, uint64_t counter) const {
+  if (counter > seen.highest()) return;
+  const Range& likely = likely_range(series_[hint.series], seen.highest(), counter);
+  prefetch(&blocks_[likely.block][counter % kBlockCounters]);
 }
 
 void Period::spell_out() {
@@ -184,13 +198,12 @@ void Period::clear() {
   open_bundles_.clear();
 }
 
-const Period::Record* Period::find(const Hint& hint, uint64_t counter) {
+const Period::Record* Period::find(const Hint& hint, uint64_t counter) const {
   if (!has(hint)) return nullptr;
-  settle();
   const Series& series = series_[series_of(hint)];
   const uint64_t first = counter - counter % kBlockCounters;
   if (first < series.ranges.front().first) return nullptr;
-  const auto* const found = first_at_least(series, first);
+  const Range* const found = range_for(series, series.ranges.back().first, counter);
   if (found == series.ranges.end() || found->first != first) return nullptr;
   return blocks_[found->block][counter % kBlockCounters];
 }

@@ -114,15 +114,14 @@ class Period {
   // `seen` has the caller's counters before this one. Updates the hint.
   void add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
            const Outcome& outcome);
-  void prefetch_add(const Hint& hint, uint64_t counter) const {
-    if (hint.generation == generation_ && hint.block != kNone)
-      prefetch(&blocks_[hint.block][counter % kBlockCounters]);
-  }
+  // These load into the cache what `add` needs. If the first returns true, the other two follow,
+  // each a while after the one before.
+  bool prefetch_add(const Hint& hint, const Seen& seen, uint64_t counter) const;
+  void prefetch_range(const Hint& hint, const Seen& seen, uint64_t counter) const;
+  void prefetch_place(const Hint& hint, const Seen& seen, uint64_t counter) const;
   // Returns the number of the event's bundle, which is `unused` if this key begins it.
   uint64_t add_key(const Caller& key, uint64_t hash, const Outcome& outcome, uint64_t unused);
   void prefetch_chain(uint64_t hash) const { prefetch(&chains_[hash & (chains_.size() - 1)]); }
-  // Files the latest blocks in their series. Call it before another thread reads.
-  void settle();
   // Sets each series' `records`, for the checkpoint's thread alone. The period must be frozen.
   void spell_out();
   // Voids what it has of the event so far. The hints to that must be dropped.
@@ -132,12 +131,12 @@ class Period {
 
   [[nodiscard]] bool has(const Hint& hint) const { return series_of(hint) != kNone; }
   // Both give null if there is none.
-  [[nodiscard]] const Record* find(const Hint& hint, uint64_t counter);
+  [[nodiscard]] const Record* find(const Hint& hint, uint64_t counter) const;
   [[nodiscard]] const Record* find_key(const Caller& key, uint64_t hash) const;
 
   [[nodiscard]] size_t series_count() const { return series_.size(); }
   [[nodiscard]] const Series& series(size_t number) const { return series_[number]; }
-  // Calls visit(counter, record) for each, by counter. The period must be settled.
+  // Calls visit(counter, record) for each, by counter.
   template <class Visit>
   void for_each_record(const Series& series, Visit visit) const {
     for (const auto [first, block] : series.ranges) {
@@ -151,7 +150,7 @@ class Period {
   // Each such event, with the number of series that there were.
   [[nodiscard]] const auto& forgotten() const { return forgotten_; }
   [[nodiscard]] bool is_void(size_t series) const;
-  // Appends all of the event's records. The period must be settled.
+  // Appends all of the event's records.
   void list(uint64_t event, std::deque<Named>& records) const;
 
  private:
@@ -184,11 +183,15 @@ class Period {
     uint32_t size_ = 0;
   };
 
-  struct Unfiled {
-    Range range;
-    Series* series;
-  };
-
+  // Whether the hint names the counter's block.
+  [[nodiscard]] bool has_block(const Hint& hint, const Seen& seen, uint64_t counter) const {
+    return hint.generation == generation_ && hint.block != kNone &&
+           (counter ^ seen.highest()) < kBlockCounters;
+  }
+  // Where the counter's range is, if none is missing up to the last one, which has `newest`.
+  static const Range& likely_range(const Series& series, uint64_t newest, uint64_t counter);
+  // The counter's range, or where it would be.
+  static const Range* range_for(const Series& series, uint64_t newest, uint64_t counter);
   [[nodiscard]] uint32_t series_of(const Hint& hint) const {
     if (hint.generation == generation_) return hint.series;
     return hint.generation == generation_ + 1 ? hint.series_before : kNone;
@@ -208,9 +211,6 @@ class Period {
   size_t record_count_ = 0;  // In the blocks.
   std::vector<Filed> spelled_out_;
   uint32_t generation_;
-  // Filing a block takes two cache misses. Filing many at once overlaps them.
-  std::array<Unfiled, 32> unfiled_;
-  size_t unfiled_count_ = 0;
   std::vector<Listed> keys_;
   // The newest key of each chain, counting from 1. Their number is a power of two.
   std::vector<uint32_t> chains_ = {0};

@@ -84,7 +84,6 @@ void Recorder::add_to_digest(const Caller& caller, uint64_t counter, const Outco
 }
 
 std::function<void(state::Batch&)> Recorder::freeze() {
-  periods_[open_]->settle();
   const std::shared_ptr<Period> frozen = periods_[open_];
   auto before = rewritten_[open_].empty() ? store_.durable_view() : store_.view();
   open_ ^= 1;

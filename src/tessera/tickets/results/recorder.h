@@ -42,6 +42,7 @@ class Recorder {
   friend class Results;
   friend class Remains;
 
+  [[nodiscard]] Period& open_period() const { return *periods_[open_]; }
   // Where the event's older outcomes are.
   std::shared_ptr<const state::View> saved_view(uint64_t event);
   // In either period.

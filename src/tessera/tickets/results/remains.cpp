@@ -6,8 +6,7 @@ namespace tessera::results {
 
 Remains::Remains(Recorder& recorder, uint64_t left_out)
     : view_(recorder.store_.view()), left_out_(left_out) {
-  Period& open = *recorder.periods_[recorder.open_];
-  open.settle();
+  const Period& open = *recorder.periods_[recorder.open_];
   for (const std::shared_ptr<Period>& period : recorder.periods_) {
     const auto add = [&](const Caller& caller, uint64_t counter, const Period::Record& record) {
       const bool dropped_since = period.get() != &open && open.forgotten().contains(caller.event);

@@ -97,7 +97,7 @@ void Results::foresee(const Request& request, Claim& claim) {
   }
   claim.key_hash = recorder_->content_key_.hash_of(claim.caller);
   if (callers_.bundles) recorder_->key_lookahead_.add(*callers_.bundles, claim.key_hash);
-  recorder_->periods_[recorder_->open_]->prefetch_chain(claim.key_hash);
+  recorder_->open_period().prefetch_chain(claim.key_hash);
   if (callers_.has_key_rows) [[unlikely]]
     callers_.filter.prefetch(fingerprint_of(claim.caller, /*free_form=*/true));
 }
@@ -111,12 +111,21 @@ void Results::foresee_client(Claim& claim) {
   prefetch(claim.client);
 }
 
-void Results::foresee_place(Claim& claim) const {
-  if (claim.client == nullptr) return;
-  if (claim.client->name != claim.caller) [[unlikely]]
-    return void(claim.client = nullptr);
-  recorder_->periods_[recorder_->open_]->prefetch_add(claim.client->hint, claim.counter);
-  claim.client->seen.prefetch_gaps(claim.counter);
+bool Results::foresee_block(Claim& claim) const {
+  if (claim.client != nullptr && claim.client->name != claim.caller) claim.client = nullptr;
+  if (claim.client == nullptr) return false;
+  const Client& client = *claim.client;
+  client.seen.prefetch_older(claim.counter);
+  return recorder_->open_period().prefetch_add(client.hint, client.seen, claim.counter);
+}
+
+void Results::foresee_range(const Claim& claim) const {
+  claim.client->seen.prefetch_word(claim.counter);
+  recorder_->open_period().prefetch_range(claim.client->hint, claim.client->seen, claim.counter);
+}
+
+void Results::foresee_place(const Claim& claim) const {
+  recorder_->open_period().prefetch_place(claim.client->hint, claim.client->seen, claim.counter);
 }
 
 bool Results::confirm(Claim& claim) {
@@ -195,8 +204,7 @@ void Results::keep(const Claim& claim, Stamp stamp, ByteView result) {
   const Caller caller{event_, claim.caller};
   const Outcome outcome{stamp, claim.content, result};
   if (Client* const client = claim.client) {
-    recorder_->periods_[recorder_->open_]->add(caller, client->hint, client->seen, claim.counter,
-                                               outcome);
+    recorder_->open_period().add(caller, client->hint, client->seen, claim.counter, outcome);
     client->seen.add(claim.counter);
     callers_.whole.note(caller.client);
   } else {
@@ -217,7 +225,7 @@ void Results::keep_adopted(const Caller& caller, Client* client, uint64_t counte
 }
 
 void Results::keep_key(const Caller& key, uint64_t hash, const Outcome& outcome) {
-  Period& period = *recorder_->periods_[recorder_->open_];
+  Period& period = recorder_->open_period();
   if (recorder_->format_ > key_rows::kLastFormat) [[likely]] {
     bundles();
     return recorder_->keys_.add(callers_.bundles, key, hash, outcome, keys_may_wait_ && !trail_,
@@ -237,8 +245,7 @@ Bundles& Results::bundles() {
 }
 
 void Results::fold_keys() {
-  if (callers_.bundles)
-    recorder_->keys_.fold(*callers_.bundles, event_, *recorder_->periods_[recorder_->open_]);
+  if (callers_.bundles) recorder_->keys_.fold(*callers_.bundles, event_, recorder_->open_period());
 }
 
 void Results::forget() {
@@ -254,10 +261,9 @@ Trail Results::start_trail(std::shared_ptr<const state::View> view) {
   fold_keys();
   trail_ = std::make_unique<Trail>(recorder_->store_.pool());
   Trail trail(recorder_->store_.pool());
-  recorder_->periods_[recorder_->open_]->settle();
   trail.borrow(event_, recorder_->periods_[recorder_->open_]);
   // What it had before it was forgotten has come back since, with a copy.
-  if (!recorder_->periods_[recorder_->open_]->forgotten().contains(event_) &&
+  if (!recorder_->open_period().forgotten().contains(event_) &&
       !TESSERA_PLANTED("frozen_results_left")) {
     trail.borrow_frozen(event_, recorder_->periods_[recorder_->open_ ^ 1],
                         recorder_->frozen_digest_, std::move(view));

@@ -38,13 +38,15 @@ class Results {
   // Follows a claim, before any other call. Without it the ID stays new.
   void keep(const Claim& claim, Stamp stamp, ByteView result);
 
-  // A quicker way to the claim of a request without an identity. Each of the first three steps is
-  // taken for a whole batch in turn, with Recorder::finish_foreseeing after the first, and loads
-  // into the cache what the next needs. The last is true only for a new ID. If not, `claim` must
-  // tell.
+  // A quicker way to the claim of a request without an identity. Each step but the last is taken
+  // for a whole batch in turn, with Recorder::finish_foreseeing after the first, and loads into the
+  // cache what the next needs. The last is true only for a new ID. If not, `claim` must tell.
   void foresee(const Request& request, Claim& claim);
   void foresee_client(Claim& claim);
-  void foresee_place(Claim& claim) const;
+  // The next two steps are only for a claim for which this returns true.
+  [[nodiscard]] bool foresee_block(Claim& claim) const;
+  void foresee_range(const Claim& claim) const;
+  void foresee_place(const Claim& claim) const;
   [[nodiscard]] bool confirm(Claim& claim);
 
   // Whether a free-form key has an outcome. It may wait for the disk.

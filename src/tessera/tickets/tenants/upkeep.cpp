@@ -70,8 +70,19 @@ void Tenants::expect(std::span<const Request> requests) {
   }
   lane_.recorder.finish_foreseeing();
   for (const auto& [request, write, show] : expected) show->results_.foresee_client(write->claim);
-  lane_.lookahead.run();
-  for (const auto& [request, write, show] : expected) show->results_.foresee_place(write->claim);
+  lane_.lookahead.start();
+  // Those whose counters are outside their clients' newest blocks have further to go.
+  std::array<const Expected*, Foresight::kMostRequests> further_room;
+  count = 0;
+  for (const Expected& one : expected) {
+    further_room[count] = &one;
+    count += one.show->results_.foresee_block(one.write->claim) ? 1 : 0;
+  }
+  const std::span further(further_room.data(), count);
+  lane_.lookahead.go_on();
+  for (const Expected* one : further) one->show->results_.foresee_range(one->write->claim);
+  lane_.lookahead.finish();
+  for (const Expected* one : further) one->show->results_.foresee_place(one->write->claim);
 }
 
 bool Tenants::gather_due(UnixMs now) {
