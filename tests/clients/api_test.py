@@ -9,7 +9,7 @@ import unittest
 from typing import Any
 
 import contract
-from harness import ClusterTest, seats, send_signal, small_manifest
+from harness import ClusterTest, eventually, seats, send_signal, small_manifest
 from installed import Program, command_of, for_each_kind, run, shop, start
 
 VENUE = "Section,Row,First seat,Last seat,Tier\nStalls,A,1,10,Süd\n"
@@ -111,6 +111,76 @@ class Api(ClusterTest):
         self.assertIn("# TYPE", client.getMetrics()["text"])
         self.assertEqual(client.getHealth(), {"status": "ok"})
         self.assertEqual(client.getReadiness()["unreachable"], [])
+
+    @for_each_kind
+    def test_a_sale_in_line(self, kind: str) -> None:
+        client, name = self.client(kind), f"line for {kind}"
+        event = client.createEvent(name=name, manifest=small_manifest())["event"]
+        client.followOffers(name)
+        self.assertEqual(client.attempt("next")["code"], "no_waiting_list")
+        client.setWaitingList(event, max_offers=1)
+        client.joinWaitingList(event, buyer=2**63 + 1, best={"count": 2})
+        client.joinWaitingList(event, buyer=8, standing=floor(3))
+        client.followOffers(name)
+        first = client.next()
+        self.assertEqual((first["buyer"], first["total"]), (str(2**63 + 1), 10_000))
+        self.assertEqual(client.getEntry(event, 8)["place_in_line"], 1)
+        client.freezeHolds(event)
+        self.assertTrue(client.getFreeze(event)["frozen"])
+        order = client.purchaseHold(event, first["hold"])["order"]
+        client.thawHolds(event)
+        self.assertEqual(client.getSeat(event, **seats(1)[0])["order"], order)
+        second = client.next()
+        client.followOffers(event, after=first["cursor"])
+        self.assertEqual((client.next()["hold"], second["buyer"]), (second["hold"], "8"))
+        self.assertEqual(client.leaveWaitingList(event, 8)["state"], "released")
+        self.assertEqual([entry["state"] for entry in client.exportEntries(event)["entries"]],
+                         ["purchased", "released"])
+
+    def test_the_example_shop_charges_only_for_what_it_has_bought(self) -> None:
+        """Its offers are one that has expired, one with a bad card, and three that are bought."""
+        event = self.create(small_manifest(hold_ms=1))
+        self.operator.post(f"{event}/set-waiting-list", {"max_offers": 2})
+        self.sale.post(f"{event}/waiting-list", {"buyer": "5", "best": {"count": 2}})
+        eventually(lambda: self.sale.get(f"{event}/waiting-list/5")["state"] == "expired")
+        self.operator.post(f"{event}/amend", {"hold_ms": 600_000})
+        settings = {"TESSERA_URL": self.sale.url, "TESSERA_SALE_TOKEN": self.sale.token or ""}
+        charges = []
+        # The second run finds every offer ended, and must come to the same payments.
+        for fans in "10\n11\nnobody\n12\n13\n", "":
+            with subprocess.Popen([*command_of("threads", "shop"), event.split("/")[-1]], text=True,
+                                  env=os.environ | settings, stdin=subprocess.PIPE,
+                                  stdout=subprocess.PIPE) as running:
+                assert running.stdin and running.stdout
+                try:
+                    print(fans, end="", file=running.stdin, flush=True)
+                    said = ""
+                    while len(re.findall("bought|got nothing|needs a person", said)) < 5:
+                        said += next(running.stdout)
+                finally:
+                    running.kill()
+            self.assertIn("buyer 5 got nothing: expired", said)
+            self.assertIn("buyer 10 got nothing: released", said)
+            charges.append(sorted(re.findall(r"charged 10000 for (\w+)", said)))
+        offers = self.sale.get(f"{event}/offers")["offers"]
+        bought = sorted(offer["hold"] for offer in offers if offer["state"] == "purchased")
+        self.assertEqual((charges, self.sale.get(event)["total"]["sold"]), ([bought] * 2, 6))
+
+    def test_the_example_checkout_charges_nothing_if_the_hold_ends_during_the_payment(self) -> None:
+        event = self.create().split("/")[-1]
+        hold = self.client("threads").createHold(event, buyer=1, seats=seats(1))["hold"]
+        program = """if True:
+            import sys, shop, tessera
+            url, token, event, hold = sys.argv[1:]
+            tickets = tessera.Client(url, token)
+            class Slow(shop.Payments):
+                def authorize(self, hold, buyer, amount):
+                    return bool(tickets.release_hold(event, hold, all=True))
+            offer = {"hold": hold, "state": "offered", "buyer": "1", "total": 5000}
+            shop.check_out(tickets, Slow(), event, offer)"""
+        said = run(shop(), "venv/bin/python", "-c", program, self.sale.url, self.sale.token, event,
+                   hold)
+        self.assertEqual(said, f"charged nothing for {hold}\n")
 
     @for_each_kind
     def test_a_tour(self, kind: str) -> None:
@@ -266,7 +336,7 @@ class Api(ClusterTest):
 
     def test_the_installed_packages_have_types_and_named_exports(self) -> None:
         run(shop(), sys.executable, "-m", "mypy", "--strict", "--python-executable",
-            "venv/bin/python", "typed.py", "sell.py")
+            "venv/bin/python", "typed.py", "sell.py", "shop.py")
         run(shop(), "node", "--input-type=module", "-e",
             "import {Client, NotDone, Unknown, newKey} from 'tessera-client'; newKey()")
 

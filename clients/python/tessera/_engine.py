@@ -186,7 +186,7 @@ class Engine:
                             {"Content-Type": "application/x-ndjson"}, begin)
         gateway.busy += 1
         try:
-            async with gateway.send(exchange) as response:
+            with await gateway.send(exchange) as response:
                 if response.status != 200:
                     # None ran. The gateway may be full, or lack the token.
                     problem = await response.problem()
@@ -228,7 +228,7 @@ class Engine:
         exchange = Exchange(route.method, request.target, silence, headers, begin)
         gateway.busy += 1
         try:
-            async with gateway.send(exchange) as response:
+            with await gateway.send(exchange) as response:
                 done = response.status < 300
                 read: Any = bytes.decode if "text/plain; version=" in response.type else json.loads
                 answer = read(await response.body()) if done else await response.problem()

@@ -53,7 +53,7 @@ class Follower(api.Operations, Awaiting):
             gateway = self._engine.gateway_for(request.home)
             problem = None
             try:
-                async with gateway.send(Exchange("GET", request.target, SILENCE_S)) as response:
+                with await gateway.send(Exchange("GET", request.target, SILENCE_S)) as response:
                     if not response.type.startswith("text/event-stream"):
                         problem = await response.problem()
                     elif not self._engine.closing:

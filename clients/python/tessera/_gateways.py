@@ -6,8 +6,8 @@ import math
 import random
 import re
 import ssl
-from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Callable, Coroutine, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from time import monotonic
 from typing import Any
@@ -62,6 +62,21 @@ class Exchange:
     begin: Callable[[], bytes] = bytes
 
 
+@dataclass(slots=True)
+class Borrowed:
+    """A response and its connection. It is not made with asynccontextmanager, since a loop that
+    ends would close that generator at the same time as a feed that is suspended inside it."""
+
+    response: Response
+    give_back: Callable[[], None]
+
+    def __enter__(self) -> Response:
+        return self.response
+
+    def __exit__(self, *error: object) -> None:
+        self.give_back()
+
+
 class Gateway:
     def __init__(self, address: Address) -> None:
         self.busy = 0  # Calls and batches under way.
@@ -83,22 +98,27 @@ class Gateway:
         at = self._address
         return await asyncio.open_connection(at.host, at.port, ssl=at.tls, limit=PIECE_BYTES)
 
-    @asynccontextmanager
-    async def send(self, exchange: Exchange) -> AsyncIterator[Response]:
+    async def send(self, exchange: Exchange) -> Borrowed:
+        """Use the result in a `with` block, at whose end the connection goes back."""
         async with asyncio.timeout(exchange.silence):
             reader, writer = await self._connect()
         self._in_use.add(writer)
         response = Response(reader, exchange.silence)
-        try:
-            await response.ask(writer, exchange.method, self._address.prefix + exchange.target,
-                               self._address.headers | exchange.headers, exchange.begin())
-            yield response
-        finally:
+
+        def give_back() -> None:
             self._in_use.remove(writer)
             if response.reusable:
                 self._idle.append((reader, writer, monotonic()))
             else:
                 writer.transport.abort()
+
+        try:
+            await response.ask(writer, exchange.method, self._address.prefix + exchange.target,
+                               self._address.headers | exchange.headers, exchange.begin())
+        except BaseException:
+            give_back()
+            raise
+        return Borrowed(response, give_back)
 
     def fail(self, why: object) -> Trouble:
         """Calls avoid it from now on, until it answers a probe."""
@@ -107,7 +127,7 @@ class Gateway:
 
     async def probe(self) -> None:
         with suppress(*BROKEN):
-            async with self.send(Exchange("GET", "/healthz", PROBE_SILENCE_S)) as response:
+            with await self.send(Exchange("GET", "/healthz", PROBE_SILENCE_S)) as response:
                 await response.body()
                 if response.status < 500:
                     self.failed_at = 0

@@ -893,6 +893,8 @@ GetClusterAnswerGroupsItemHottestItem = TypedDict("GetClusterAnswerGroupsItemHot
     "bytes_per_s": int,
     "pinned": bool,
     "moving_to": NotRequired[int],
+    # The length of its waiting list, or of all its dates' lists
+    "waiting": NotRequired[int],
 })
 ReplicaWaitsItem = TypedDict("ReplicaWaitsItem", {
     "from_us": int,
@@ -949,6 +951,8 @@ GetClusterAnswerGroupsItem = TypedDict("GetClusterAnswerGroupsItem", {
     "bytes_per_s": NotRequired[int],
     # Up to ten events, busiest first
     "hottest": NotRequired[list[GetClusterAnswerGroupsItemHottestItem]],
+    # Up to ten events whose holds are frozen
+    "frozen": NotRequired[list[str]],
     "replicas": list[Replica],
 })
 GetClusterAnswer = TypedDict("GetClusterAnswer", {

@@ -886,6 +886,8 @@ export interface GetClusterAnswerGroupsItemHottestItem {
   bytes_per_s: number;
   pinned: boolean;
   moving_to?: number;
+  /** The length of its waiting list, or of all its dates' lists */
+  waiting?: number;
 }
 export interface ReplicaWaitsItem {
   from_us: number;
@@ -942,6 +944,8 @@ export interface GetClusterAnswerGroupsItem {
   bytes_per_s?: number;
   /** Up to ten events, busiest first */
   hottest?: Array<GetClusterAnswerGroupsItemHottestItem>;
+  /** Up to ten events whose holds are frozen */
+  frozen?: Array<string>;
   replicas: Array<Replica>;
 }
 export interface GetClusterAnswer {

@@ -23,6 +23,7 @@ class Operations(ClusterTest):
         self.import_venue()
         self.correct()
         self.sell_tour()
+        self.sell_in_line()
         self.follow_orders()
         self.assertEqual(self.sale.batch([{"path": "/v2"}])[0]["status"], 404)
         event = self.create()
@@ -35,6 +36,23 @@ class Operations(ClusterTest):
             if status != "default"
         }
         self.assertEqual(promised - contract.succeeded, set())
+
+    def sell_in_line(self) -> None:
+        event = self.create()
+        self.operator.post(f"{event}/set-waiting-list", {"max_offers": 1})
+        self.operator.post(f"{event}/freeze")
+        self.assertTrue(self.sale.get(f"{event}/freeze")["frozen"])
+        self.sale.post(f"{event}/waiting-list", {"buyer": "7", "best": {"count": 2}})
+        with self.sale.stream(f"{event}/offers/stream") as messages:
+            offer = next(messages)["data"]
+        self.operator.post(f"{event}/thaw")
+        for found in (self.sale.get(f"{event}/offers")["offers"][0],
+                      self.sale.get(f"{event}/waiting-list/7"),
+                      self.operator.get(f"{event}/entries")["entries"][0],
+                      self.operator.get(f"{event}/seat?section=Stalls&row=A&seat=1")):
+            self.assertEqual((found["buyer"], found["hold"]), ("7", offer["hold"]))
+        self.assertEqual(self.sale.post(f"{event}/waiting-list/7/leave")["state"], "released")
+        self.assertEqual(self.sale.get(f"{event}/waiting-list")["live_offers"], 0)
 
     def follow_orders(self) -> None:
         operator, books = self.operator, "/v1/consumers/books"

@@ -198,15 +198,17 @@ class Caller:
             with connection.getresponse() as response:
                 assert response.headers["Content-Type"] == "text/event-stream", response.read()
                 assert response.headers["Tessera-Cluster"] and response.headers["Tessera-Group"]
-                contract.succeeded.add(("streamChanges", str(response.status)))
-                yield read_messages(response)
+                item = "Offer" if "/offers/" in path else "Change"
+                contract.succeeded.add((f"stream{item}s", str(response.status)))
+                yield read_messages(response, item)
 
 
 def connect(caller: Caller) -> socket.socket:
     return socket.create_connection(("127.0.0.1", urlsplit(caller.url).port or 0), PATIENCE_S)
 
 
-def read_messages(response: http.client.HTTPResponse) -> Iterator[dict[str, Any]]:
+def read_messages(response: http.client.HTTPResponse,
+                  item: str = "Change") -> Iterator[dict[str, Any]]:
     message: dict[str, Any] = {}
     for line in response:
         if line != b"\n":
@@ -214,7 +216,7 @@ def read_messages(response: http.client.HTTPResponse) -> Iterator[dict[str, Any]
             message[name] = parse(value) if name == "data" else value
             continue
         if "data" in message:
-            schema = "Problem" if "event" in message else "Change"
+            schema = "Problem" if "event" in message else item
             contract.validate(message["data"], {"$ref": f"#/components/schemas/{schema}"})
             yield message
         message = {}

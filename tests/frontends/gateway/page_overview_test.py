@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import signal
 import subprocess
 import threading
@@ -9,10 +10,11 @@ import time
 import unittest
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import Any
 
 from browser import PageTest
 from contract import ROOT
-from harness import BIN, eventually, pid_in
+from harness import BIN, eventually, pid_in, small_manifest
 
 # Feeds the page's arithmetic with three replicas whose counters are known exactly.
 READ_TWICE = """
@@ -75,7 +77,8 @@ class Overview(PageTest):
         text = self.browser.execute_script(script, f"{selector} b")
         return 0 if text == "–" else float(text.replace(",", ""))
 
-    def test_a_sale_under_load_with_replicas_that_stutter(self) -> None:
+    def test_the_sale_under_load_with_replicas_that_stutter(self) -> None:
+        """It ends a group, so its name sorts last."""
         with self.load():
             self.browser.get(f"{self.operator.url}/#token={self.operator.token}")
             eventually(self.find("#overview").is_displayed)
@@ -86,7 +89,7 @@ class Overview(PageTest):
                     eventually(lambda: self.figure(f"{place} span.{name}") > 0)
                 self.assertIn("L", self.find(f"{place} .line.rate").get_attribute("d"))
             markup = "<img src=x onerror=document.title=1>"
-            event = self.operator.get("/v1/events")["events"][0]["event"]
+            event = self.operator.get("/v1/events")["events"][-1]["event"]
             self.operator.post(f"/v1/events/{event}/rename", {"name": markup})
             self.see("#hottest", markup)
             self.picture("overview")
@@ -107,12 +110,26 @@ class Overview(PageTest):
             self.assertGreater(self.figure(".group:nth-child(2) span.sold"), 0)
             self.picture("overview-down")
 
+    def test_a_hot_events_list_and_frozen_holds_are_named(self) -> None:
+        event = self.create(small_manifest(opens_at="2100-01-01T00:00:00Z"), name="final", group=0)
+        self.operator.post(f"{event}/set-waiting-list", {})
+        self.operator.post(f"{event}/freeze")
+        joins = [{"path": f"{event}/waiting-list", "body": {"buyer": buyer, "best": {"count": 1}}}
+                 for buyer in range(123)]
+        self.browser.get(f"{self.operator.url}/#token={self.operator.token}")
+        self.see("#troubles", "final: its holds are frozen")
+        rows = "return [...document.querySelectorAll('#hottest tr')].map((row) => row.innerText)"
+        # Joining again changes nothing, and keeps the event hot.
+        eventually(lambda: self.sale.batch(joins) and any(
+            re.fullmatch(r"final\s+0\s+[\d,]+\s+123", row)
+            for row in self.browser.execute_script(rows)))
+
     def test_figures_and_verdicts_follow_from_the_counters(self) -> None:
         self.browser.get(self.sale.url)
         stopped = {"stopped_us": 1_200_000}
         late = {"waits": [{"from_us": 2000, "to_us": 4000, "calls": 300},
                           {"from_us": 400_000, "to_us": 500_000, "calls": 200}]}
-        for change, expected, words in [
+        cases: list[tuple[Any, dict[str, Any], str]] = [
             ({}, {"word": "well", "rate": 5000, "p50": 3, "p99": 3.98, "sold": 7}, ""),
             ({2: stopped}, {"word": "weakened"}, "stands still for 60%"),
             ({0: stopped}, {"word": "stalling"}, "stands still for 60%"),
@@ -121,7 +138,8 @@ class Overview(PageTest):
             ({0: {"shed": 50}}, {"word": "shedding", "shed": 25}, "past its capacity"),
             ({1: {"synced": 0}}, {"word": "weakened"}, "its disk is a second or more behind"),
             ({1: {"run": "b", "requests": 1}}, {"word": "well", "rate": 5000}, ""),
-        ]:
+        ]
+        for change, expected, words in cases:
             with self.subTest(change):
                 read = self.browser.execute_async_script(READ_TWICE, change)
                 self.assertEqual({name: read[name] for name in expected}, expected)
