@@ -39,6 +39,25 @@ TEST_P(Replacements, AllFiveMoveInOneCommandAndNoCallWaitsLong) {
   EXPECT_EQ(status_of(hold_the_seats()), api::Status::kConflict);
 }
 
+TEST_P(Replacements, OneThatIsCutShortInAnIdleGroupCanBeRepeated) {
+  start();
+  node(b).kill();
+  Node& spare = start_spare(b);
+  wait(100ms);
+  const Replacement wanted{
+      .id = b, .name = name_at(spare.address()), .successor = spare.incarnation()};
+  // In the end only the leader tutors it, as when the others have restarted.
+  for (const World::Places& tutors : {world->all_but({b}), world->all_but({b}), World::Places{a}}) {
+    for (const ReplicaId id : tutors)
+      node(id).tell([wanted](replica::Replica& replica) { replica.tutor(wanted); });
+    wait(5s);
+  }
+  ASSERT_EQ(spare.report().applied, report(a).commit);
+  EXPECT_TRUE(has_its_first_voter(b));
+  ASSERT_EQ(finish(*world->run_replace({&spare})), "");
+  world->adopt(spare);
+}
+
 TEST_P(Replacements, TheOldMachineKeepsItsVoteUntilTheNewOneHasCaughtUp) {
   setup.snapshot_time = 3s;
   setup.settings.retained_bytes = 64 * kKiB;

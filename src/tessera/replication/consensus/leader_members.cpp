@@ -126,7 +126,11 @@ void Leader::admit_learners() {
       learner = peer.header.incarnation;
       goal = std::max(no_op_, context.commit);
     }
-    if (parts_.roster.matched(id) < goal || !may_change(id)) continue;
+    // A successor whose tutoring has lapsed is level with an idle group, and still echoes it for a
+    // moment. But the place has yet to get its name, so nothing would reach it there.
+    const bool reached =
+        peer.header.name == parts_.roster.name(id) || peer.status.leader == context.id;
+    if (!reached || parts_.roster.matched(id) < goal || !may_change(id)) continue;
     const bool empty = member.incarnation == Incarnation::kNone;
     if (empty) TESSERA_MARK("learner admitted");
     set_member(id, {empty ? learner : Incarnation::kNone, member.moved_to, member.left});
