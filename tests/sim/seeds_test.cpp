@@ -72,6 +72,14 @@ TEST(Seeds, TheFixedSetPassesAndReachesEveryMark) {
   }
 }
 
+TEST(Seeds, SomePassWithLulls) {
+  reached_marks().clear();
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    expect_one_pass(seed, {.rollbacks = seed % 4 == 0, .clocks = seed % 4 == 1, .lulls = true});
+  }
+  EXPECT_GT(reached_marks()["replica wakes"], 1000);
+}
+
 TEST(Seeds, SomePassOnNarrowLinks) {
   for (uint64_t seed = 1; seed <= 30; ++seed) expect_pass(seed, {.narrow_links = true});
   for (const uint64_t seed :

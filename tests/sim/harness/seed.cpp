@@ -122,6 +122,13 @@ void rage_at_clocks(World& world, Nemesis& nemesis) {
   }
 }
 
+void rage_in_lulls(World& world, Nemesis& nemesis) {
+  for (size_t round = world.random().between(2, 6); round > 0; --round) {
+    world.run_for(world.random().between(1s, 4s));
+    nemesis.rage(1us);  // One fault.
+  }
+}
+
 void record_and_restart(World& world) {
   Weather& weather = world.fabric().weather();
   const Weather usual = weather;
@@ -141,7 +148,8 @@ void play(World& world, Random& random, const Hardship& hardship) {
     world.node(id).set_clock_error(random.between(0ms, 40ms) - 20ms);
   }
   if (hardship.recordings) record_and_restart(world);
-  const LoadShape load = draw_load(random);
+  LoadShape load = draw_load(random);
+  if (hardship.lulls) load.calls_per_s = load.largest_burst > 1 ? 2 : 0.5;
   trace_plan(world, load);
   world.clients().set_load(load);
   world.run_for(random.between(0ms, 700ms));
@@ -151,8 +159,10 @@ void play(World& world, Random& random, const Hardship& hardship) {
 
   Nemesis nemesis(world, hardship.rollbacks, hardship.host_changes);
   if (hardship.copies) nemesis.add_copies();
+  if (hardship.lulls) rage_in_lulls(world, nemesis);
   if (hardship.clocks) {
     world.oracle().expect_clocks_off(kFurthestUpset);
+    if (hardship.lulls) world.run_for(3s);
     rage_at_clocks(world, nemesis);
   }
   nemesis.rage(random.between(1s, 4s));

@@ -31,6 +31,7 @@ struct Hardship {
   uint8_t from_format = 0;  // With `upgrade`, as older_format.
   // Files are copied to new hosts. With `host_changes`, the old hosts start again too.
   bool copies = false;
+  bool lulls = false;  // Calls are so rare that faults strike a group that rests, or is waking.
 };
 
 // In which an upgrade begins. Unless one is asked for, even seeds take the previous release's.

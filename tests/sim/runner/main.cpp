@@ -34,6 +34,7 @@ struct Options {
   bool copies = false;
   bool spills = false;
   bool recordings = false;
+  bool lulls = false;
   bool moves = false;
   bool lists = false;
   bool losses = false;
@@ -75,7 +76,8 @@ void work(const Options& options, Totals& totals) {
                           options.spills,
                           options.recordings,
                           options.from_format,
-                          options.copies};
+                          options.copies,
+                          options.lulls};
   for (uint64_t offset = totals.taken++; offset < options.count; offset = totals.taken++) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
@@ -140,6 +142,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(unsigned{tessera::kOldestFormat}, unsigned{tessera::kPreviousFormat}))
       ->needs("--upgrade");
   app.add_flag("--recordings", options.recordings, "Recorded datagrams come again after restarts");
+  app.add_flag("--lulls", options.lulls, "Faults strike a group that rests");
   app.add_flag("--clocks", options.clocks, "All clocks step, and whole groups are out for seconds");
   app.add_flag("--recoveries", options.recoveries, "Operators recover and move the group");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");

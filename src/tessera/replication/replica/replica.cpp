@@ -206,7 +206,9 @@ bool Replica::Parts::handle(const From& from, wire::Status& status) {
   const auto wanted = std::exchange(status.wanted, {});
   const auto offers = std::exchange(status.offers, {});
   const bool newest = roster.hear(from, from.run, status, from.source);
-  newest ? agreement.compare_state(from.from, status) : context.stir();
+  if (newest) agreement.compare_state(from.from, status);
+  // A process that has restarted is passed over until its last run has fallen silent.
+  if (from.run != roster[from.from].run) context.stir();
   if (!newest && from.name != roster[from.from].header.name &&
       status.members_since > context.membership.since) {
     node.on_unheard(from);
