@@ -136,7 +136,7 @@ TEST_F(WrongList, ASoldOutThatHidesWhatIsOnlyHeld) {
 TEST_F(WrongList, TheBotsAreCountedApart) {
   add(api::Purchase{kOffer}, api::Purchased{1, 10'000});
   background.last_bot = line[0];
-  EXPECT_EQ(encode(check().lists), encode(ListTotals{{3, line[0]}, 1, {2, 2}, 0}));
+  EXPECT_EQ(encode(check().lists), encode(ListTotals{{3, line[0]}, {3, line[0]}, 1, {2, 2}, 0}));
   background.last_bot = line[0] - 1;
   EXPECT_EQ(check().lists.places_sold.bots, 0U);
 }

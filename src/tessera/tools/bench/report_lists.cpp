@@ -33,6 +33,7 @@ void add_lists(boost::json::object& report, const Plan& plan, const Results& res
                               {"seats_sold", totals.places_sold.all},
                               {"seats_sold_directly", totals.places_sold_directly},
                               {"bots_share_of_entries", bots_share(totals.entries)},
+                              {"bots_share_of_draw", bots_share(totals.drawn)},
                               {"bots_share_of_seats", bots_share(totals.places_sold)},
                               {"opened_at_s", workload::seconds_of(results.opening)},
                               {"silence_at_opening_ms", silence / 1ms}};
@@ -55,9 +56,10 @@ std::string list_line(const boost::json::value& list) {
 
 std::string bots_line(const boost::json::value& list) {
   return fmt::format(
-      "{:.2f}% of the entries, {:.2f}% of the seats; direct holds bought {:.0f} seats",
-      100 * field(list, "bots_share_of_entries"), 100 * field(list, "bots_share_of_seats"),
-      field(list, "seats_sold_directly"));
+      "{:.2f}% of the entries, {:.2f}% of the draw, {:.2f}% of the seats; "
+      "direct holds bought {:.0f} seats",
+      100 * field(list, "bots_share_of_entries"), 100 * field(list, "bots_share_of_draw"),
+      100 * field(list, "bots_share_of_seats"), field(list, "seats_sold_directly"));
 }
 
 std::string payments_line(const boost::json::value& stop) {

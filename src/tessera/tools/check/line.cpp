@@ -63,6 +63,7 @@ Line::Entry& Line::join(api::BuyerId buyer, const api::Wanted& wanted) {
 
 void Line::draw() {
   if (std::exchange(drawn_, true)) return;
+  entries_at_draw_ = entries_.size();
   by_step_.resize(1 + kStepsOfLots);
   const std::string secret = in_hex(disclosure_.secret.value_or(api::DrawBytes{}));
   for (Entry& entry : entries_) {

@@ -53,6 +53,8 @@ class Line {
   [[nodiscard]] uint32_t position_of(const Entry& entry) const;
   // In the order in which their buyers first joined.
   [[nodiscard]] const std::deque<Entry>& entries() const { return entries_; }
+  // So many of those were there at the draw.
+  [[nodiscard]] size_t entries_at_draw() const { return entries_at_draw_; }
   // With only what the line knows.
   [[nodiscard]] api::ListInfo info() const;
   [[nodiscard]] api::HoldId id_of_offer(uint64_t hold_number) const;
@@ -72,6 +74,7 @@ class Line {
   absl::flat_hash_map<api::BuyerId, uint32_t> places_in_entries_;
   uint32_t waiting_ = 0;
   bool drawn_ = false;
+  size_t entries_at_draw_ = 0;
   uint64_t arrivals_ = 0;          // Since the draw.
   std::map<Bytes, Queue> queues_;  // By their encoded wishes. None is empty.
   // A Fenwick tree of the waiting entries by step. The entries of one step have the same position.

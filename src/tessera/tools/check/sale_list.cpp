@@ -199,7 +199,10 @@ ListTotals Sale::list_totals(api::BuyerId last_bot) const {
   const auto add = [last_bot](Split& to, api::BuyerId buyer, uint64_t count) {
     to.merge({count, buyer <= last_bot ? count : 0});
   };
-  for (const Line::Entry& entry : list_->line.entries()) add(totals.entries, entry.buyer, 1);
+  for (const Line::Entry& entry : list_->line.entries()) {
+    if (totals.entries.all < list_->line.entries_at_draw()) add(totals.drawn, entry.buyer, 1);
+    add(totals.entries, entry.buyer, 1);
+  }
   for (const Order& order : orders_) {
     const uint64_t kept = count_of(kept_of(order.info));
     add(totals.places_sold, order.info.buyer, kept);

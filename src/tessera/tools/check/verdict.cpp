@@ -23,6 +23,7 @@ void Verdict::report(Flaw flaw, std::string_view detail) {
 
 void ListTotals::merge(const ListTotals& other) {
   entries.merge(other.entries);
+  drawn.merge(other.drawn);
   offers += other.offers;
   places_sold.merge(other.places_sold);
   places_sold_directly += other.places_sold_directly;

@@ -30,6 +30,7 @@ struct Split {
 // Over the events that have a waiting list, by the model.
 struct ListTotals {
   Split entries;  // Buyers who have ever joined.
+  Split drawn;    // Those of them who first did so before the draw.
   uint64_t offers = 0;
   Split places_sold;                  // Less refunds.
   uint64_t places_sold_directly = 0;  // Those of them that came from no offer.
