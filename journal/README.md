@@ -145,6 +145,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 |---|---|
 | What the simulator checks, and what it found | [simulator](simulator.md) |
 | How to check every answer of a large run | [checker](checker.md) |
+| How to check a waiting list | [checking-a-draw](checking-a-draw.md) |
 | How to make the load | [load-generator](load-generator.md) |
 | How to test faults on real processes | [fault-tests](fault-tests.md) |
 | How to follow the runbooks at random | [runbooks-at-random](runbooks-at-random.md) |

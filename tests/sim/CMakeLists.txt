@@ -11,7 +11,7 @@ add_executable(tessera-sim runner/main.cpp)
 target_link_libraries(tessera-sim PRIVATE tessera_sim CLI11::CLI11)
 
 # CI lets these wait for a core, and limits their processor time instead.
-tessera_test(sim USES sim LONG "Seeds.*:RecoverySeeds.*:MoveSeeds.*:*LossSeeds*:*Planted*" PROPERTIES TIMEOUT 3000)
+tessera_test(sim USES sim LONG "Seeds.*:RecoverySeeds.*:MoveSeeds.*:ListSeeds.*:*LossSeeds*:*Planted*" PROPERTIES TIMEOUT 3000)
 target_compile_definitions(sim_test PRIVATE TESSERA_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 # As one unit each, they would be the last of the build to finish.
 set_target_properties(tessera_sim sim_test PROPERTIES UNITY_BUILD_BATCH_SIZE 12)

@@ -31,6 +31,25 @@ TEST(Agreement, TheServicePassesWithEveryKindOfAnswer) {
   EXPECT_EQ(statuses.size(), api::kStatusCount - 11);
 }
 
+TEST(Agreement, SoItDoesWithWaitingListsAndFrozenHolds) {
+  std::set<api::Status> statuses;
+  std::set<api::EntryState> states;
+  for (uint64_t seed = kFirstListSeed; seed < kFirstListSeed + 60; ++seed) {
+    const History history = random_history(seed, 3000, /*restored=*/seed % 5 == 0);
+    const Verdict verdict = history.check();
+    ASSERT_TRUE(verdict.ok()) << "seed " << seed << '\n' << examples_of(verdict);
+    for (const Try& call : history.calls) {
+      statuses.insert(status_of(call.result));
+      if (const auto* entry = std::get_if<api::ListEntry>(&call.result))
+        states.insert(entry->state);
+    }
+  }
+  using enum api::Status;
+  for (const api::Status status : {kNoWaitingList, kNotJoined, kAlreadyJoined, kOthersWaiting})
+    EXPECT_TRUE(statuses.contains(status)) << name_of(status);
+  EXPECT_EQ(states.size(), static_cast<size_t>(api::EntryState::kOverLimit) + 1);
+}
+
 TEST(Agreement, SoDoesARestoredClustersWhoseNumbersLeap) {
   for (uint64_t run = 0; run < 60; ++run) {
     const uint64_t seed = run / 3 + run % 3 * kFirstSeriesSeed;
@@ -41,8 +60,17 @@ TEST(Agreement, SoDoesARestoredClustersWhoseNumbersLeap) {
   }
 }
 
-TEST(Agreement, AnyFlippedBitInAnAnswerIsCaught) {
-  History history = random_history(1, 1500);
+Bytes chosen_in(const api::Result& result) {
+  Bytes chosen;
+  if (const auto* info = std::get_if<api::ListInfo>(&result); info != nullptr && !info->secret)
+    Writer(chosen).put(info->commitment);
+  if (const auto* page = std::get_if<api::OfferPage>(&result)) {
+    for (const api::Offer& offer : page->offers) Writer(chosen).put(offer.hold);
+  }
+  return chosen;
+}
+
+void expect_flipped_bits_caught(History history) {
   std::mt19937 random(1);
   for (int spoiled = 0; spoiled < 300;) {
     Try& call = history.calls[random() % history.calls.size()];
@@ -54,6 +82,8 @@ TEST(Agreement, AnyFlippedBitInAnAnswerIsCaught) {
     const auto* held = std::get_if<api::Held>(&call.result);
     const auto* other_held = std::get_if<api::Held>(&*other);
     if (held != nullptr && other_held != nullptr && held->hold != other_held->hold) continue;
+    // So are an offer's ID, and a commitment whose secret never shows.
+    if (chosen_in(call.result) != chosen_in(*other)) continue;
 
     std::swap(call.result, *other);
     EXPECT_FALSE(history.check().ok()) << name_of(call.command);
@@ -61,6 +91,14 @@ TEST(Agreement, AnyFlippedBitInAnAnswerIsCaught) {
     std::swap(call.result, *other);
     ++spoiled;
   }
+}
+
+TEST(Agreement, AnyFlippedBitInAnAnswerIsCaught) {
+  expect_flipped_bits_caught(random_history(1, 1500));
+}
+
+TEST(Agreement, SoItIsWithWaitingLists) {
+  expect_flipped_bits_caught(random_history(kFirstListSeed, 1000));
 }
 
 TEST(Agreement, ARecordOnDiskGivesTheSameVerdict) {

@@ -36,7 +36,9 @@ class Model {
   api::Result create(api::EventId event, const api::CreateEvent& command, UnixMs now);
   void pass_time(UnixMs now);
   [[nodiscard]] Circumstances circumstances_of(const Recorded& call, const Sale& sale) const;
-  [[nodiscard]] bool may_be_in_older_format() const { return with_lists_.empty(); }
+  [[nodiscard]] bool may_be_in_older_format() const {
+    return background_.older_format && with_lists_.empty();
+  }
 
   const Background& background_;
   bool keep_feed_;

@@ -67,9 +67,12 @@ bool Sale::is_frozen() const { return (series() != nullptr ? series() : this)->f
 
 void Sale::catch_up(bool always_tells) {
   const int64_t untold_ms = std::exchange(untold_ms_, 0);
-  const uint64_t returned_ms = untold_ms > 0 && has_holds() ? untold_ms : 0;
-  if (returned_ms > 0 || always_tells)
-    note({.kind = ChangeKind::kReturned, .time = at_.now, .rewound_ms = returned_ms});
+  const int64_t told_ms = has_holds() ? untold_ms : 0;
+  if (told_ms == 0 && !always_tells) return;
+  // A gap returns too much to an event whose time was ahead of its new group's.
+  note({.kind = told_ms < 0 ? ChangeKind::kRewound : ChangeKind::kReturned,
+        .time = at_.now,
+        .rewound_ms = static_cast<uint64_t>(std::abs(told_ms))});
 }
 
 Result Sale::set_frozen(bool frozen) {

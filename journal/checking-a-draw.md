@@ -1,0 +1,54 @@
+# How to check a waiting list
+
+## The problem
+
+The checker replays answered requests, and sees no entry of the log that has none. A list acts by
+itself: it makes offers when a hold expires or the sale opens. So the model has to know when each
+offer was made, relative to the requests around it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Each offer carries its position and time, and the model takes it as a step | Not built. It was the first proposal. It lets the inventory pace offers as it likes, but then a list that never offers passes, unless a second rule bounds the delay |
+| Offers are a function of log time alone: one round in each millisecond | Built. The model works every offer out as it does expiries, so a late, missing, extra or misplaced offer is simply a wrong answer |
+
+Two things cannot be worked out, the secret and the offers' hold IDs. Answers that show them are
+kept whole, and are read before the replay. The model hashes the secret itself, so a secret that does
+not fit its commitment makes those answers wrong.
+
+The model was written from the manual, without reading the inventory. A freeze under load makes the
+holds catch up once a millisecond, so the model now keeps deadlines on a clock that stands still, and
+no longer rewrites every live hold at a standstill.
+
+## What the first meetings found
+
+No wrong answer of the inventory's. Three things that the manual did not say, and one mistake of the model's:
+
+| Seed of `--lists`, or of the random histories | Disagreement | Who was right |
+|---|---|---|
+| 67 | A date that is created while its series is frozen begins its feed with `returned` | The inventory |
+| History 314 | An `Extend` of a package that lengthens nothing still makes its dates catch up | The inventory |
+| 784, 1494 | A frozen event has just moved to a group with slower clocks, and that group has a gap. The gap returns more than the event's time has passed, so the next catching up is a `rewound` | The inventory: the holds keep exactly what they had left |
+| 14 | In the same situation, the model went back to the group's time and ran rounds on its way forward again | The inventory |
+
+## The workload
+
+A fan's ID decides its party's size, and bots draw theirs alike, so only the order can part their
+shares. The first version opened after 10 s. Under `tessera chaos` at 5,000 a second, the bots had
+10% of the entries and 19% of the seats. That was no fault of the draw: they had all joined at once,
+and most fans came after the opening and stood behind it. The report now gives the share of the draw
+too, and the file opens after 25 s. An operator must likewise leave people time to join.
+
+## Formats
+
+`sold_out` and `Extend` answer differently from format 6 on, and no answer names its format. The
+check is told whether any group began in an older one. Only then does it accept both, and only for
+an event without a list.
+
+## Leaps after an accepted loss
+
+The model takes a new order's number from the answer if a group has had such a loss, and if the
+number is one that the clock gave between the event's last order and now. That was not enough for
+the test of that recovery: holds also stand still until the settlement, and no group lists that
+time. The benchmark reads it from the feeds, as it does for format 3.
