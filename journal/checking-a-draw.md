@@ -23,7 +23,7 @@ no longer rewrites every live hold at a standstill.
 
 ## What the first meetings found
 
-No wrong answer of the inventory's. Three things that the manual did not say, and one mistake of the model's:
+No wrong answer of the inventory's. Three things that the manual did not say, and two mistakes of the model's:
 
 | Seed of `--lists`, or of the random histories | Disagreement | Who was right |
 |---|---|---|
@@ -31,6 +31,7 @@ No wrong answer of the inventory's. Three things that the manual did not say, an
 | History 314 | An `Extend` of a package that lengthens nothing still makes its dates catch up | The inventory |
 | 784, 1494 | A frozen event has just moved to a group with slower clocks, and that group has a gap. The gap returns more than the event's time has passed, so the next catching up is a `rewound` | The inventory: the holds keep exactly what they had left |
 | 14 | In the same situation, the model went back to the group's time and ran rounds on its way forward again | The inventory |
+| `MoveSeeds.MovesAmidSteps...` | There a hold can also gain more time than its age, and the model's unsigned age wrapped in an `Extend` | The inventory |
 
 ## The workload
 

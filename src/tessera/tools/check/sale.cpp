@@ -189,11 +189,11 @@ Result Sale::run(const api::Extend& command) {
   catch_up();
   for_each_part(number, [](Sale& date, uint32_t /*part*/) { date.catch_up(); });
   const Hold& hold = holds_[number - 1];
-  const uint64_t age_ms = at_.now - still_ms_ - hold.created;
   const uint64_t left_ms = info_of(hold).deadline - at_.now;
   const auto left_under = [&](const api::Terms& terms) {
     const uint64_t cap_ms = terms.max_hold_ms != 0 ? terms.max_hold_ms : 2 * terms.hold_ms;
-    return std::max(left_ms, std::min(command.for_ms, cap_ms - std::min(cap_ms, age_ms)));
+    const UnixMs latest = std::max(at_.now, hold.created + still_ms_ + cap_ms);
+    return std::max(left_ms, std::min(command.for_ms, latest - at_.now));
   };
   api::Extended extended{left_under(editions_[counted(hold.info.revision)].terms)};
   if (!at_.older_format_gave(extended))
