@@ -136,10 +136,16 @@ void Endpoint::start_new_run() {
 void Endpoint::set_keys(const config::Keys& keys) {
   if (keys == keys_) return;
   flush();
+  if (reader_) reader_->stop_and_discard();  // What it has opened names secrets by their old places.
   keys_ = keys;
   key_use_.set_keys(keys);
   sealer_.set_keys(keys);
   opener_.set_keys(keys);
+}
+
+ReaderThread& Endpoint::add_reader(std::function<void()> began) {
+  reader_ = std::make_unique<ReaderThread>(socket_, opener_, std::move(began));
+  return *reader_;
 }
 
 void Endpoint::flush() {
@@ -183,28 +189,38 @@ size_t Endpoint::datagram_bytes(std::span<const Address> to, KeyKind key) {
 }
 
 bool Endpoint::receive(size_t max_reads, Handler handle) {
+  if (reader_ && reader_->is_source()) {
+    return reader_->take(max_reads, [&](ReaderThread::Item& item) {
+      take(item.from, item.sealed_bytes, item.opened, handle);
+    });
+  }
   return socket_.receive(max_reads, [&](const Arrival& from, std::span<uint8_t> sealed) {
-    ++received_.datagrams;
-    received_.bytes += sealed.size();
     std::optional<Opened> opened = opener_.open(from, sealed);
-    if (!opened) {
-      ++received_.rejected;
-      return;
-    }
-    if (is_callers(opened->datagram.key)) sources_.note(from);
-    salting_.hear(*opened);
-    opened->datagram.waited = from.waited;
-    const ByteView message = opened->datagram.message;
-    if (opened->version != kWireVersion || opened->from_retired_caller ||
-        opened->secret == Which::kRetired) [[unlikely]]
-      return on_stranger(*opened);
-    key_use_.hear(*opened);
-    if (!message.empty() && message[0] >= kSliceTag) {
-      on_own_message(*opened, handle);
-    } else {
-      deliver(*opened, opened->datagram, handle);
-    }
+    take(from, sealed.size(), opened, handle);
   });
+}
+
+void Endpoint::take(const Arrival& from, size_t sealed_bytes, std::optional<Opened>& opened,
+                    Handler handle) {
+  ++received_.datagrams;
+  received_.bytes += sealed_bytes;
+  if (!opened) {
+    ++received_.rejected;
+    return;
+  }
+  if (is_callers(opened->datagram.key)) sources_.note(from);
+  salting_.hear(*opened);
+  opened->datagram.waited = from.waited;
+  const ByteView message = opened->datagram.message;
+  if (opened->version != kWireVersion || opened->from_retired_caller ||
+      opened->secret == Which::kRetired) [[unlikely]]
+    return on_stranger(*opened);
+  key_use_.hear(*opened);
+  if (!message.empty() && message[0] >= kSliceTag) {
+    on_own_message(*opened, handle);
+  } else {
+    deliver(*opened, opened->datagram, handle);
+  }
 }
 
 // A message of no bytes only tells its sender's generation.

@@ -5,6 +5,7 @@
 #include "tessera/host/net/loss.h"
 #include "tessera/host/net/outbox.h"
 #include "tessera/host/net/paths.h"
+#include "tessera/host/net/reader_thread.h"
 #include "tessera/host/net/sealing.h"
 #include "tessera/host/net/slices.h"
 #include "tessera/host/net/socket.h"
@@ -65,6 +66,9 @@ class Endpoint {
   void set_keys(const config::Keys& keys);
   // As Socket::receive, for authentic messages only. It may queue answers, so flush afterwards.
   bool receive(size_t max_reads, Handler handle);
+  // Gives it a thread that can read and open its datagrams, and that lasts as long as it does.
+  // While that is reading, `receive` takes them from there. `set_keys` stops it.
+  ReaderThread& add_reader(std::function<void()> began = [] {});
 
   // The largest datagram that reaches all of these whole, as far as is known. It ignores zeros.
   size_t datagram_bytes(std::span<const Address> to, KeyKind key = KeyKind::kSale);
@@ -89,6 +93,8 @@ class Endpoint {
   void address_to(Address to);
   void send_slices(Draft draft, std::span<const Address> to, ByteView head, ByteView tail);
   void send_probe(GroupId group, Address to, KeyKind key, const PathProbe& probe);
+  void take(const Arrival& from, size_t sealed_bytes, std::optional<Opened>& opened,
+            Handler handle);
   void deliver(const Opened& opened, const Datagram& datagram, Handler handle);
   void on_own_message(const Opened& opened, Handler handle);
   void on_stranger(const Opened& opened);
@@ -112,6 +118,7 @@ class Endpoint {
   absl::flat_hash_map<GroupId, Generation> generations_;  // Those above 0.
   bool is_caller_;
   Instant notice_due_;
+  std::unique_ptr<ReaderThread> reader_;  // Last, since it uses the socket and the opener.
 };
 
 }  // namespace tessera::net

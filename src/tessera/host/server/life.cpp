@@ -57,6 +57,7 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
 }
 
 Life::~Life() {
+  link_.read_alone();
   link_.keep_errors(false);
   host_.disk.set_sync_delay({});  // Or the log would wait for an injected hang.
   machine_.stop();                // Jobs may point into the replica.
@@ -123,11 +124,12 @@ void Life::serve(bool may_strand) {
     if (host_.options.cluster.settings.priority == 0) return;
     mailbox_.post([this, apply = gettid()] { pinning_.emplace(gettid(), apply); });
   });
-  std::array<pollfd, 4> inputs{{{link_.socket(Link::Port::kData).fd(), POLLIN},
+  std::array<pollfd, 5> inputs{{{link_.socket(Link::Port::kData).fd(), POLLIN},
+                                {link_.reader_fd(), POLLIN},
                                 {link_.socket(Link::Port::kControl).fd(), POLLIN},
                                 {host_.stop_fd, POLLIN},
                                 {mailbox_.fd(), POLLIN}}};
-  auto& [data, control, stop, mail] = inputs;
+  auto& [data, opened, control, stop, mail] = inputs;
   Instant stop_by = kNever;
   Instant publish_at{};
   Instant published{};
@@ -153,9 +155,12 @@ void Life::serve(bool may_strand) {
       control.fd = link_.socket(Link::Port::kControl).fd();
       publish_at = now + kStatusPeriod;
     }
+    link_.share_reading(now);
     const bool bodies_wait = link_.has_deep_buffer() && !bodies_left_ && replica_.bodies_can_wait();
-    data.events = bodies_wait ? 0 : POLLIN;
-    const Instant read_by = bodies_wait ? now + kLongestBodyWait : kNever;
+    opened.fd = link_.reader_fd();
+    opened.events = bodies_wait ? 0 : POLLIN;
+    data.events = bodies_wait || opened.fd >= 0 ? 0 : POLLIN;
+    const Instant read_by = bodies_left_ ? now : bodies_wait ? now + kLongestBodyWait : kNever;
     // While it rests little changes, so that upkeep waits for a turn that comes anyway.
     moving_.set_resting(replica_.rests());
     mailbox_.wait(inputs,

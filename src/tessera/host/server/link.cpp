@@ -5,6 +5,9 @@
 
 #include "tessera/host/admin/responder.h"
 #include "tessera/host/config/address.h"
+#include "tessera/host/os/cores.h"
+#include "tessera/host/os/priority.h"
+#include "tessera/host/os/thread_time.h"
 
 namespace tessera::server {
 namespace {
@@ -20,6 +23,12 @@ constexpr size_t kReadsPerTurn = 4;
 // Empties a buffer that is full of the smallest datagrams, and still ends under a flood.
 constexpr size_t kReadsToDiscard = 8192;
 constexpr Duration kWarningGap = 10s;
+// A second thread reads once the work takes the first of these parts of a core, and until it takes
+// less than the second. With fewer cores, it would only take turns with the threads that it feeds.
+constexpr double kSharedAbove = 0.7;
+constexpr double kAloneBelow = 0.5;
+constexpr Duration kWeighingGap = 20ms;
+constexpr unsigned kLeastCoresToShare = 4;
 
 void ignore(const net::Arrival& /*from*/, std::span<uint8_t> /*datagram*/) {}
 
@@ -45,6 +54,9 @@ Link::Link(const Options& options, Binding binding)
       local_{binding.listen_ip, options.port},
       data_(open_endpoint(options, local_, kDataBufferBytes)),
       control_(open_endpoint(options, control_of(local_), kControlBufferBytes)),
+      reader_(data_.add_reader(
+          [steps = options.cluster.settings.priority] { os::raise_priority(steps); })),
+      may_share_(os::usable_cores() >= kLeastCoresToShare),
       deep_buffer_(data_.socket().receive_buffer_bytes() >= kAdvisedBufferBytes) {
   data_.socket().time_arrivals();
   control_.socket().time_arrivals();
@@ -125,6 +137,17 @@ bool Link::receive(Port port, Handler handle) {
   });
 }
 
+void Link::share_reading(Instant now) {
+  if (now < weighed_ + kWeighingGap) return;
+  const Duration worked = os::thread_time(pthread_self()) + reader_.processor_time();
+  const double cores =
+      1.0 * (worked - std::exchange(had_worked_, worked)) / (now - std::exchange(weighed_, now));
+  if (cores < kAloneBelow) reader_.stop();
+  if (cores > kSharedAbove && bound_ && may_share_) reader_.start();
+}
+
+int Link::reader_fd() const { return reader_.is_source() ? reader_.fd() : -1; }
+
 void Link::warn_of(const net::Stranger& stranger) {
   if (net::now() < warning_due_) return;
   warning_due_ = net::now() + kWarningGap;
@@ -132,6 +155,7 @@ void Link::warn_of(const net::Stranger& stranger) {
 }
 
 void Link::discard_waiting() {
+  reader_.stop_and_discard();
   for (net::Endpoint* endpoint : {&data_, &control_}) {
     endpoint->socket().receive(kReadsToDiscard, ignore);
   }
@@ -156,7 +180,7 @@ void Link::follow(std::optional<Binding> binding) {
   if (!std::exchange(bound_, binding.has_value()) && bound_) {
     spdlog::info("its name leads to this machine again");
   }
-  if (!binding) return;
+  if (!binding) return reader_.stop_and_discard();
   const bool stays = binding->may_stay_on_all && local_.ip == 0;
   if (binding->listen_ip != local_.ip && !stays) listen_on(binding->listen_ip);
   for (net::Endpoint* endpoint : {&data_, &control_}) {
@@ -173,6 +197,7 @@ void Link::listen_on(uint32_t ip) {
     data.time_arrivals();
     data.keep_errors(keeps_errors_);
     control.time_arrivals();
+    reader_.stop_and_discard();
     data_.socket() = std::move(data);
     control_.socket() = std::move(control);
     data_.sources() = control_.sources() = {};

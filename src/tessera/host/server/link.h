@@ -40,6 +40,13 @@ class Link final : public Network {
   [[nodiscard]] const std::optional<Later>& later_generation() const { return later_; }
   // Takes a bounded batch. Returns whether more may be waiting.
   bool receive(Port port, Handler handle);
+  // Call in each turn. While the calling thread would be nearly full, a second one reads and opens
+  // the data socket's datagrams. So a light load pays for no hand-over.
+  void share_reading(Instant now);
+  // Call before anything but a replica's turns takes datagrams.
+  void read_alone() { reader_.stop_and_discard(); }
+  // While that one reads, this is readable in the data socket's place. Otherwise it is -1.
+  [[nodiscard]] int reader_fd() const;
   // As in net::Socket, for the data socket.
   void keep_errors(bool on) { data_.socket().keep_errors(keeps_errors_ = on); }
   std::vector<Address> take_refusals() { return data_.socket().take_refusals(); }
@@ -76,6 +83,10 @@ class Link final : public Network {
   Address local_;
   net::Endpoint data_;
   net::Endpoint control_;
+  net::ReaderThread& reader_;
+  bool may_share_;
+  Instant weighed_;        // When share_reading last looked,
+  Duration had_worked_{};  // and the processor time of both threads by then.
   bool deep_buffer_;
   net::Recent<std::pair<Run, bool>, Address> clients_;
   std::vector<Address> peers_;
