@@ -8,12 +8,14 @@
 #include "tessera/frontends/cli/heap.h"
 #include "tessera/frontends/cli/terminal.h"
 #include "tessera/host/admin/names.h"
+#include "tessera/host/os/descriptor_table.h"
 #include "tessera/tools/cluster/process.h"
 
 int main(int argc, char** argv) {
   using namespace tessera::cli;
   tessera::report_uncaught_exceptions();
   report_lack_of_memory();
+  tessera::os::grow_descriptor_table();
   tessera::cluster::die_with_parent();
   std::signal(SIGPIPE, SIG_IGN);
 
