@@ -1,5 +1,7 @@
 #include "tessera/replication/bodies/body.h"
 
+#include "tessera/base/prefetch.h"
+
 namespace tessera::bodies {
 namespace {
 
@@ -8,6 +10,9 @@ void store(std::shared_ptr<uint8_t[]>& buffer, uint32_t& size, uint32_t full_siz
   if (bytes.empty()) return;
   if (!buffer) buffer = std::make_shared_for_overwrite<uint8_t[]>(size = full_size);
   std::memcpy(buffer.get() + offset, bytes.data(), bytes.size());
+  // The buffer was last used long ago, and the next piece most likely follows this one.
+  const size_t end = offset + bytes.size();
+  prefetch(buffer.get() + end, std::min({bytes.size(), size - end, 2 * kKiB}));
 }
 
 }  // namespace

@@ -46,6 +46,11 @@ Duration Queue::wait(WaitOf wait_of) const {
                   roster_.paths().intake_wait());
 }
 
+Duration Queue::delay() const {
+  const WaitOf of = [](const wire::Status& status) { return Duration(status.delay_us.value_or(0)); };
+  return at_quorum(context_, roster_, of).value_or(0us);
+}
+
 // A link with a queue carries all that it can until the queue is gone. So a delay that stays level
 // while the cuts take a third off the rate is the path's.
 bool Queue::try_delay(const Load& load) {

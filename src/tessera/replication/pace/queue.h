@@ -48,6 +48,8 @@ class Queue {
   // From 1 while no replica has a queue, to 0 well before the window is cut. The group spends this
   // room on smaller batches and on spare copies, which make calls quicker and cost more for each.
   [[nodiscard]] double room() const { return std::max(1 - pressure_, 0.0); }
+  // How long datagrams wait on average before the quorum's slowest member reads them.
+  [[nodiscard]] Duration delay() const;
 
  private:
   // The least delay and the rate, over a time that is longer than a wait for a processor.

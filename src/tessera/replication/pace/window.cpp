@@ -99,14 +99,23 @@ void Window::set_window(Duration queue, bool held_back, Duration commit_time, si
       grant.quota_bytes, grant.relay ? std::min<double>(queueable, wire::kThinBytes) : 0);
 }
 
-double Window::gap_part() const { return 1 - room() / 2; }
+// Room halves the gaps. A heavy load's go down to a quarter, as long as its bodies stay large enough
+// to be worth what each costs. Replicas that wait for processors have no time for more batches.
+double Window::gap_part() const {
+  const double worthwhile =
+      context_.settings.bodies_per_s * wire::kThinBytes / std::max(rate().bytes_per_s, 1.0);
+  const double ease = std::clamp(1 - 1.0 * (queue_.delay() - kJitter) / (4 * kJitter), 0.0, 1.0);
+  return 1 - std::min(room(), ease) * (1 - std::clamp(worthwhile, 0.25, 0.5));
+}
 
 Duration Window::entry_gap(Duration commit_time) const {
   const Settings& settings = context_.settings;
   // Under load, fewer entries mean fewer syncs and statuses, and a parity that is worth its bytes.
   const double load = rate().bytes_per_s / std::max<size_t>(settings.thin_above_bytes_per_s, 1);
+  // An entry stands for many bodies, so below a half its gap falls twice as fast as theirs.
+  const double part = gap_part() * std::min(2 * gap_part(), 1.0);
   const auto gap = std::chrono::duration_cast<Duration>(settings.entry_gap *
-                                                        std::clamp(2 * load, 1.0, 12 * gap_part()));
+                                                        std::clamp(2 * load, 1.0, 12 * part));
   // Slow commits must not fill the repliers' queues with small entries.
   return std::max(gap, std::min(commit_time / 32, settings.heartbeat));
 }
