@@ -2,10 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include <numeric>
 #include <thread>
 
-#include "tessera/base/codec.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/net/mailbox.h"
 #include "tessera/replication/wire/limits.h"
@@ -54,98 +52,6 @@ TEST_F(Endpoints, EachReceiverGetsItsDatagramsWholeAndInOrder) {
   EXPECT_EQ(take(first, to_first.size()), to_first);
   EXPECT_EQ(take(second, to_second.size()), to_second);
   EXPECT_EQ(sender.sent().bytes, first.received().bytes + second.received().bytes);
-}
-
-class Readers : public Endpoints {
- protected:
-  // Each is a packet of its own, which holds its number.
-  void send(size_t count) {
-    const Address to = receiver_.socket().address();
-    for (size_t i = 0; i < count; ++i) {
-      sender_.send(0, {&to, 1}, KeyKind::kSale, Bytes{0}, encode(sent_++));
-      sender_.flush();
-    }
-  }
-
-  // Waits as a replica does: for the thread while that is the source, and otherwise for the socket.
-  void take_until(uint64_t datagrams) {
-    const Instant deadline = now() + 10s;
-    for (bool more = false; receiver_.received().datagrams < datagrams;) {
-      if (!more) wait_readable(reader_.is_source() ? reader_.fd() : socket_fd(), deadline);
-      ASSERT_LT(now(), deadline) << "nothing woke it";
-      more = receiver_.receive(1, [&](GroupId /*group*/, const Datagram& datagram) {
-        numbers_.push_back(*decode<uint64_t>(datagram.message.subspan(1)));
-        waited_ = datagram.waited;
-      });
-    }
-  }
-
-  void expect_all_in_order() {
-    std::vector<uint64_t> all(sent_);
-    std::iota(all.begin(), all.end(), 0);
-    EXPECT_EQ(numbers_, all);
-  }
-
-  void await_opened() { wait_readable(reader_.fd(), now() + 10s); }
-  [[nodiscard]] int socket_fd() const { return receiver_.socket().fd(); }
-
-  Endpoint sender_ = make();
-  Endpoint receiver_ = make();
-  ReaderThread& reader_ = receiver_.add_reader();
-  uint64_t sent_ = 0;
-  std::vector<uint64_t> numbers_;
-  Duration waited_{};
-};
-
-TEST_F(Readers, NoDatagramIsLostOrOvertakenAsTheThreadStartsAndStops) {
-  for (int round = 0; round < 60; ++round) {
-    send(40);
-    round % 2 == 0 ? reader_.start() : reader_.stop();
-    send(40);
-    take_until(sent_ - round % 3 * 30);
-  }
-  take_until(sent_);
-  expect_all_in_order();
-}
-
-TEST_F(Readers, AnOwnerThatTakesNothingLeavesTheRestInTheSocket) {
-  reader_.start();
-  // The thread's queue is full after a dozen batches, and each of these makes one.
-  const auto socket_is_emptied = [&] {
-    pollfd socket{.fd = socket_fd(), .events = POLLIN};
-    for (const Instant patience = now() + 200ms; now() < patience; std::this_thread::yield()) {
-      if (poll(&socket, 1, 0) == 0) return true;
-    }
-    return false;
-  };
-  do {
-    send(1);
-  } while (sent_ < 100 && socket_is_emptied());
-  EXPECT_LT(sent_, 20);
-  take_until(sent_);
-  expect_all_in_order();
-}
-
-TEST_F(Readers, AWaitIncludesTheTimeInTheThreadsQueue) {
-  send(1);
-  reader_.start();
-  await_opened();
-  std::this_thread::sleep_for(5ms);
-  take_until(1);
-  EXPECT_GE(waited_, 5ms);
-}
-
-TEST_F(Readers, NothingThatARetiredKeyHasSealedGetsThrough) {
-  send(1);
-  reader_.start();
-  await_opened();
-  receiver_.set_keys(config::generate_keys());
-  EXPECT_FALSE(reader_.is_source());
-  reader_.start();
-  send(1);
-  take_until(1);
-  EXPECT_TRUE(numbers_.empty());
-  EXPECT_EQ(receiver_.received().rejected, 1);
 }
 
 class Generations : public Endpoints {

@@ -136,16 +136,10 @@ void Endpoint::start_new_run() {
 void Endpoint::set_keys(const config::Keys& keys) {
   if (keys == keys_) return;
   flush();
-  if (reader_) reader_->stop_and_discard();  // What it has opened names secrets by their old places.
   keys_ = keys;
   key_use_.set_keys(keys);
   sealer_.set_keys(keys);
   opener_.set_keys(keys);
-}
-
-ReaderThread& Endpoint::add_reader(std::function<void()> began) {
-  reader_ = std::make_unique<ReaderThread>(socket_, opener_, std::move(began));
-  return *reader_;
 }
 
 void Endpoint::flush() {
@@ -189,21 +183,16 @@ size_t Endpoint::datagram_bytes(std::span<const Address> to, KeyKind key) {
 }
 
 bool Endpoint::receive(size_t max_reads, Handler handle) {
-  if (reader_ && reader_->is_source()) {
-    return reader_->take(max_reads, [&](ReaderThread::Item& item) {
-      take(item.from, item.sealed_bytes, item.opened, handle);
-    });
-  }
   return socket_.receive(max_reads, [&](const Arrival& from, std::span<uint8_t> sealed) {
-    std::optional<Opened> opened = opener_.open(from, sealed);
-    take(from, sealed.size(), opened, handle);
+    std::optional<Opened> opened = open(from, sealed);
+    take(from, {1, sealed.size()}, opened, handle);
   });
 }
 
-void Endpoint::take(const Arrival& from, size_t sealed_bytes, std::optional<Opened>& opened,
+void Endpoint::take(const Arrival& from, Amount sealed, std::optional<Opened>& opened,
                     Handler handle) {
-  ++received_.datagrams;
-  received_.bytes += sealed_bytes;
+  received_.datagrams += sealed.datagrams;
+  received_.bytes += sealed.bytes;
   if (!opened) {
     ++received_.rejected;
     return;

@@ -1,11 +1,11 @@
 #pragma once
 
+#include "tessera/base/prefetch.h"
 #include "tessera/compat/net/salting.h"
 #include "tessera/host/net/key_use.h"
 #include "tessera/host/net/loss.h"
 #include "tessera/host/net/outbox.h"
 #include "tessera/host/net/paths.h"
-#include "tessera/host/net/reader_thread.h"
 #include "tessera/host/net/sealing.h"
 #include "tessera/host/net/slices.h"
 #include "tessera/host/net/socket.h"
@@ -66,9 +66,16 @@ class Endpoint {
   void set_keys(const config::Keys& keys);
   // As Socket::receive, for authentic messages only. It may queue answers, so flush afterwards.
   bool receive(size_t max_reads, Handler handle);
-  // Gives it a thread that can read and open its datagrams, and that lasts as long as it does.
-  // While that is reading, `receive` takes them from there. `set_keys` stops it.
-  ReaderThread& add_reader(std::function<void()> began = [] {});
+  // The two halves of that for one datagram. Another thread may do all the opening, as long as the
+  // keys stay. It may also join datagrams that are sealed alike, which `sealed` then counts.
+  std::optional<Opened> open(const Arrival& from, std::span<uint8_t> sealed) {
+    return opener_.open(from, sealed);
+  }
+  struct Amount {
+    size_t datagrams = 0;
+    size_t bytes = 0;
+  };
+  void take(const Arrival& from, Amount sealed, std::optional<Opened>& opened, Handler handle);
 
   // The largest datagram that reaches all of these whole, as far as is known. It ignores zeros.
   size_t datagram_bytes(std::span<const Address> to, KeyKind key = KeyKind::kSale);
@@ -93,8 +100,6 @@ class Endpoint {
   void address_to(Address to);
   void send_slices(Draft draft, std::span<const Address> to, ByteView head, ByteView tail);
   void send_probe(GroupId group, Address to, KeyKind key, const PathProbe& probe);
-  void take(const Arrival& from, size_t sealed_bytes, std::optional<Opened>& opened,
-            Handler handle);
   void deliver(const Opened& opened, const Datagram& datagram, Handler handle);
   void on_own_message(const Opened& opened, Handler handle);
   void on_stranger(const Opened& opened);
@@ -103,8 +108,8 @@ class Endpoint {
   config::Keys keys_;
   KeyUse key_use_;
   Sealer sealer_;
-  Opener opener_;
-  Sources sources_;
+  alignas(kCacheLineBytes) Opener opener_;  // Another thread may be using it.
+  alignas(kCacheLineBytes) Sources sources_;
   Salting salting_;
   Outbox outbox_;
   std::vector<Draft> drafts_;  // Of what the outbox has.
@@ -118,7 +123,6 @@ class Endpoint {
   absl::flat_hash_map<GroupId, Generation> generations_;  // Those above 0.
   bool is_caller_;
   Instant notice_due_;
-  std::unique_ptr<ReaderThread> reader_;  // Last, since it uses the socket and the opener.
 };
 
 }  // namespace tessera::net

@@ -12,6 +12,7 @@ class FaultFilter {
 
   [[nodiscard]] bool lets_in(Address from, KeyKind key);
   [[nodiscard]] bool lets_out(Address to, KeyKind key);
+  [[nodiscard]] bool loses_arrivals() const { return faults_.loss_ppm > 0; }
 
  private:
   [[nodiscard]] bool names(ReplicaSet peers, Address address) const;

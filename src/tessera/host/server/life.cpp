@@ -184,24 +184,24 @@ Instant Life::tell_time() {
 Instant Life::turn(bool data_ready, bool control_ready, bool errors_ready) {
   const Instant now = net::now();
   const Instant replicas_now = tell_time();
-  const auto deliver = [this, now](const Datagram& datagram) {
+  const auto deliver = [this, now](const Datagram& datagram, bodies::Bundle* bundle) {
     check_generation(host_);
     if (admin::Responder::claims(datagram.message)) {
       operator_handler_.on_datagram(datagram, now);
     } else {
-      replica_.on_datagram(datagram);
+      replica_.on_datagram(datagram, bundle);
     }
   };
   // These would fail a read. They count after the statuses, which their sender sent before it
   // ended.
   const auto refusals = errors_ready ? link_.take_refusals() : std::vector<Address>();
   // Bodies come first, so that an entry finds the bodies that arrived before it.
-  bodies_left_ = data_ready && link_.receive(Link::Port::kData, deliver);
+  bodies_left_ = data_ready && link_.receive_data(deliver);
   if (control_ready) {
     // By the turn's clock a status might arrive before it was sent, and all later ones look late.
     link_.receive(Link::Port::kControl, [&](const Datagram& datagram) {
       tell_time();
-      deliver(datagram);
+      deliver(datagram, nullptr);
     });
   }
   yield_to_later_generation(link_);

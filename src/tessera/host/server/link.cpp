@@ -54,8 +54,7 @@ Link::Link(const Options& options, Binding binding)
       local_{binding.listen_ip, options.port},
       data_(open_endpoint(options, local_, kDataBufferBytes)),
       control_(open_endpoint(options, control_of(local_), kControlBufferBytes)),
-      reader_(data_.add_reader(
-          [steps = options.cluster.settings.priority] { os::raise_priority(steps); })),
+      reader_(data_, [steps = options.cluster.settings.priority] { os::raise_priority(steps); }),
       may_share_(os::usable_cores() >= kLeastCoresToShare),
       deep_buffer_(data_.socket().receive_buffer_bytes() >= kAdvisedBufferBytes) {
   data_.socket().time_arrivals();
@@ -98,6 +97,8 @@ void Link::start_salting() {
 }
 
 void Link::set_keys(const config::Keys& keys) {
+  if (keys == data_.keys()) return;
+  reader_.stop_and_discard();  // A key that it has accepted may be retired now.
   for (net::Endpoint* endpoint : {&data_, &control_}) endpoint->set_keys(keys);
 }
 
@@ -123,18 +124,28 @@ bool Link::receive(Port port, Handler handle) {
   net::Endpoint& endpoint = port == Port::kData ? data_ : control_;
   if (!bound_) return endpoint.socket().receive(kReadsPerTurn, ignore);
   return endpoint.receive(kReadsPerTurn, [&](GroupId /*group*/, const Datagram& datagram) {
-    if (admin::Responder::claims(datagram.message)) {
-      // An ask on the data port would be answered from the other.
-      if (port == Port::kControl || datagram.key != KeyKind::kOperator) handle(datagram);
-    } else if (!faults_ || faults_->lets_in(datagram.from, datagram.key)) {
-      if (datagram.key != KeyKind::kReplica) {
-        clients_.note({datagram.run, datagram.key == KeyKind::kOperator}, datagram.from);
-      }
-      handle(datagram);
-    } else {
-      ++faulted_;
-    }
+    if (lets_in(port, datagram)) handle(datagram);
   });
+}
+
+bool Link::receive_data(reader::Thread::Handler handle) {
+  if (!bound_) return data_.socket().receive(kReadsPerTurn, ignore);
+  return reader_.receive(kReadsPerTurn, [&](const Datagram& datagram, bodies::Bundle* bundle) {
+    if (lets_in(Port::kData, datagram)) handle(datagram, bundle);
+  });
+}
+
+bool Link::lets_in(Port port, const Datagram& datagram) {
+  // An ask on the data port would be answered from the other.
+  if (admin::Responder::claims(datagram.message))
+    return port == Port::kControl || datagram.key != KeyKind::kOperator;
+  if (faults_ && !faults_->lets_in(datagram.from, datagram.key)) {
+    ++faulted_;
+    return false;
+  }
+  if (datagram.key != KeyKind::kReplica)
+    clients_.note({datagram.run, datagram.key == KeyKind::kOperator}, datagram.from);
+  return true;
 }
 
 void Link::share_reading(Instant now) {
@@ -142,11 +153,13 @@ void Link::share_reading(Instant now) {
   const Duration worked = os::thread_time(pthread_self()) + reader_.processor_time();
   const double cores =
       1.0 * (worked - std::exchange(had_worked_, worked)) / (now - std::exchange(weighed_, now));
-  if (cores < kAloneBelow) reader_.stop();
-  if (cores > kSharedAbove && bound_ && may_share_) reader_.start();
+  // An injected loss is of single datagrams, which a bundle would hide.
+  if (cores < kAloneBelow || !bound_ || !may_share_ || (faults_ && faults_->loses_arrivals())) {
+    reader_.stop();
+  } else if (cores > kSharedAbove) {
+    reader_.start();
+  }
 }
-
-int Link::reader_fd() const { return reader_.is_source() ? reader_.fd() : -1; }
 
 void Link::warn_of(const net::Stranger& stranger) {
   if (net::now() < warning_due_) return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/host/net/endpoint.h"
+#include "tessera/host/reader/thread.h"
 #include "tessera/host/server/binding.h"
 #include "tessera/host/server/fault_filter.h"
 #include "tessera/host/server/server.h"
@@ -40,13 +41,15 @@ class Link final : public Network {
   [[nodiscard]] const std::optional<Later>& later_generation() const { return later_; }
   // Takes a bounded batch. Returns whether more may be waiting.
   bool receive(Port port, Handler handle);
-  // Call in each turn. While the calling thread would be nearly full, a second one reads and opens
-  // the data socket's datagrams. So a light load pays for no hand-over.
+  // The same for the data port, for a caller that shares the reading.
+  bool receive_data(reader::Thread::Handler handle);
+  // Call in each turn. While the calling thread would be nearly full, a second one reads
+  // the data socket. So a light load pays for no hand-over.
   void share_reading(Instant now);
   // Call before anything but a replica's turns takes datagrams.
   void read_alone() { reader_.stop_and_discard(); }
   // While that one reads, this is readable in the data socket's place. Otherwise it is -1.
-  [[nodiscard]] int reader_fd() const;
+  [[nodiscard]] int reader_fd() const { return reader_.fd(); }
   // As in net::Socket, for the data socket.
   void keep_errors(bool on) { data_.socket().keep_errors(keeps_errors_ = on); }
   std::vector<Address> take_refusals() { return data_.socket().take_refusals(); }
@@ -73,6 +76,8 @@ class Link final : public Network {
 
  private:
   net::Endpoint open_endpoint(const Options& options, Address local, size_t buffer_bytes);
+  // Whether the datagram is for the caller.
+  bool lets_in(Port port, const Datagram& datagram);
   void listen_on(uint32_t ip);
   void warn_of_failed_sends();
   void fit_to_paths();
@@ -83,7 +88,7 @@ class Link final : public Network {
   Address local_;
   net::Endpoint data_;
   net::Endpoint control_;
-  net::ReaderThread& reader_;
+  reader::Thread reader_;  // For `data_`.
   bool may_share_;
   Instant weighed_;        // When share_reading last looked,
   Duration had_worked_{};  // and the processor time of both threads by then.

@@ -42,6 +42,19 @@ std::vector<std::pair<Run, wire::Origin>> Intake::heard_since(Instant since) con
 
 void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece& piece,
                       ByteView bytes) {
+  take(run, origin, piece, piece.offset + bytes.size(), [&](const BodyPtr& body) {
+    pool_.fill(body, piece.offset, bytes);
+    if ((piece.flags & wire::BodyPiece::kResent) != 0) repair_.on_resent(*body, bytes.size());
+  });
+}
+
+void Intake::on_bundle(Run run, const wire::Origin& origin, Bundle& bundle) {
+  take(run, origin, bundle.first(), bundle.end(),
+       [&](const BodyPtr& body) { pool_.fill(body, bundle); });
+}
+
+void Intake::take(Run run, const wire::Origin& origin, const wire::BodyPiece& piece, size_t end,
+                  absl::FunctionRef<void(const BodyPtr&)> fill) {
   const wire::BodyId id{run, piece.sequence};
   const bool resent = (piece.flags & wire::BodyPiece::kResent) != 0;
   const auto known = senders_.find(run);
@@ -62,12 +75,11 @@ void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece
   if (!resent) repair_.came_from_client(*body);
   // A huge body comes again in many rounds, and its search must not be given up between them.
   if (resent && body->names == 0) body->search.tries = std::min<uint8_t>(body->search.tries, 1);
-  pool_.fill(body, piece.offset, bytes);
-  if (resent) repair_.on_resent(*body, bytes.size());
+  fill(body);
 
   const wire::BodyShape& shape = body->ref.shape;
   const uint32_t share = contains(shape.keepers, context_.id) ? shape.size() : shape.core_size;
-  if (piece.offset + bytes.size() >= share) {
+  if (end >= share) {
     if (id.sequence == sender.highest) sender.unfinished = nullptr;
     repair_.lost(body);
   } else {

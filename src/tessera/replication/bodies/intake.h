@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "tessera/replication/bodies/repair.h"
 
@@ -13,6 +14,7 @@ class Intake {
       : context_(context), pool_(pool), repair_(repair) {}
 
   void on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece& piece, ByteView bytes);
+  void on_bundle(Run run, const wire::Origin& origin, Bundle& bundle);
   // A follower holds this body, and no entry here names it.
   void on_offer(const wire::BodyKey& key);
   // An entry names this body.
@@ -51,6 +53,9 @@ class Intake {
   };
 
   Sender& hear(Run run, const wire::Origin& origin);
+  // For bytes of the body that `piece` names, up to `end`. `fill` puts them into the pool.
+  void take(Run run, const wire::Origin& origin, const wire::BodyPiece& piece, size_t end,
+            absl::FunctionRef<void(const BodyPtr&)> fill);
   void note_sequence(Sender& sender, const wire::BodyId& id, const wire::Origin& origin);
 
   peers::Context& context_;

@@ -90,6 +90,21 @@ void Pool::fill(const BodyPtr& body, uint32_t offset, ByteView bytes, bool check
   queue_if_orderable(body);
 }
 
+void Pool::fill(const BodyPtr& body, Bundle& bundle) {
+  context_.counters.malformed += bundle.mismatches();
+  Content& content = bundle.content();
+  if (body->content.memory_bytes() == 0) {
+    body->content = std::move(content);
+    return queue_if_orderable(body);
+  }
+  // A peer or a parity was quicker with some of it, and the apply thread may be reading that.
+  const wire::BodyShape& shape = body->ref.shape;
+  for (const wire::Range range :
+       content.coverage().held({{0, shape.core_size}, {shape.core_size, shape.size()}})) {
+    fill(body, range.begin, content.bytes(shape, range));
+  }
+}
+
 bool Pool::is_refused(const Body& body) const {
   if (!body.ref.origin.from_operator || !refuses_) return false;
   wire::CoreReader reader(body.content.core(), /*from_operator=*/true);

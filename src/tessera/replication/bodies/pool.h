@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "tessera/replication/bodies/body.h"
+#include "tessera/replication/bodies/bundle.h"
 #include "tessera/replication/peers/context.h"
 #include "tessera/replication/ports/service.h"
 
@@ -26,6 +26,8 @@ class Pool {
   // Notes a body of which only the ID is known. Null if it is here already, or the pool is full.
   BodyPtr expect(const wire::BodyId& id, const wire::Origin& origin);
   void fill(const BodyPtr& body, uint32_t offset, ByteView bytes, bool checked_core = false);
+  // The body was admitted for the bundle's first piece. The bundle may lose its bytes.
+  void fill(const BodyPtr& body, Bundle& bundle);
 
   // Pins the body for the entry at `index`, whether or not it has arrived.
   BodyPtr name(const wire::BodyRef& ref, Index index);

@@ -47,7 +47,9 @@ Duration Queue::wait(WaitOf wait_of) const {
 }
 
 Duration Queue::delay() const {
-  const WaitOf of = [](const wire::Status& status) { return Duration(status.delay_us.value_or(0)); };
+  const WaitOf of = [](const wire::Status& status) {
+    return Duration(status.delay_us.value_or(0));
+  };
   return at_quorum(context_, roster_, of).value_or(0us);
 }
 

@@ -99,8 +99,9 @@ void Window::set_window(Duration queue, bool held_back, Duration commit_time, si
       grant.quota_bytes, grant.relay ? std::min<double>(queueable, wire::kThinBytes) : 0);
 }
 
-// Room halves the gaps. A heavy load's go down to a quarter, as long as its bodies stay large enough
-// to be worth what each costs. Replicas that wait for processors have no time for more batches.
+// Room halves the gaps. A heavy load's go down to a quarter, as long as its bodies stay large
+// enough to be worth what each costs. Replicas that wait for processors have no time for more
+// batches.
 double Window::gap_part() const {
   const double worthwhile =
       context_.settings.bodies_per_s * wire::kThinBytes / std::max(rate().bytes_per_s, 1.0);

@@ -4,11 +4,16 @@
 
 namespace tessera::replica {
 
-bool ClientPort::on_datagram(const Datagram& datagram) {
+bool ClientPort::on_datagram(const Datagram& datagram, bodies::Bundle* bundle) {
+  const wire::Origin origin{datagram.from, datagram.key == KeyKind::kOperator};
+  if (bundle != nullptr) {
+    context.stir();
+    if (!catch_up.far_behind()) intake.on_bundle(datagram.run, origin, *bundle);
+    return true;
+  }
   wire::ToReplica message;
   Reader reader(datagram.message);
   if (!reader.get(message)) return false;
-  const wire::Origin origin{datagram.from, datagram.key == KeyKind::kOperator};
   // Gateways and other groups ask for the members all the time.
   if (!std::holds_alternative<wire::MembersAsk>(message)) context.stir();
   if (const auto* piece = std::get_if<wire::BodyPiece>(&message)) {

@@ -19,7 +19,7 @@ struct ClientPort {
   const transfers::CatchUp& catch_up;
 
   // False if the message makes no sense.
-  [[nodiscard]] bool on_datagram(const Datagram& datagram);
+  [[nodiscard]] bool on_datagram(const Datagram& datagram, bodies::Bundle* bundle);
   // From a client, or from a peer that relays.
   [[nodiscard]] bool on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece& piece,
                               ByteView bytes);

@@ -401,13 +401,13 @@ void Replica::set_time(Instant now, UnixMs wall_clock) {
   parts_->context.wall_clock = wall_clock;
 }
 
-void Replica::on_datagram(const Datagram& datagram) {
+void Replica::on_datagram(const Datagram& datagram, bodies::Bundle* bundle) {
   Parts& parts = *parts_;
   if (parts.silenced && datagram.key != KeyKind::kReplica) return;
   const bool from_client = datagram.key == KeyKind::kSale || datagram.key == KeyKind::kOperator;
   if (from_client) parts.roster.on_body(datagram.waited);
   const bool understood =
-      from_client ? parts.clients.on_datagram(datagram)
+      from_client ? parts.clients.on_datagram(datagram, bundle)
                   : datagram.key == KeyKind::kReplica && parts.on_peer_datagram(datagram);
   if (!understood) ++parts.context.counters.malformed;
 }

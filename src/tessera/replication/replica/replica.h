@@ -18,6 +18,10 @@
 #include "tessera/replication/wire/readiness.h"
 #include "tessera/replication/wire/shed.h"
 
+namespace tessera::bodies {
+class Bundle;
+}
+
 namespace tessera::replica {
 
 struct Identity {
@@ -92,7 +96,8 @@ class Replica {
 
   // `now` should run on through a suspension.
   void set_time(Instant now, UnixMs wall_clock);
-  void on_datagram(const Datagram& datagram);
+  // With a bundle, which must be from a client, the message does not count.
+  void on_datagram(const Datagram& datagram, bodies::Bundle* bundle = nullptr);
   // The host of `to` has refused a datagram, since no process has that port.
   void on_refused(Address to);
   // Every record up to this one is durable. The last `mark_wait` of the time that it took was the

@@ -1,0 +1,1 @@
+tessera_module(reader USES bodies net PRIVATE_LIBS Threads::Threads)

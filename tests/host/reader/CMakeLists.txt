@@ -1,0 +1,1 @@
+tessera_test(reader USES reader)
