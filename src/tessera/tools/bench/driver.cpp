@@ -25,9 +25,9 @@ constexpr size_t kMaxOffersPerTurn = 512;
 constexpr size_t kMaxSettling = 1024;
 constexpr Duration kMailInterval = 50ms;
 
-// Leaves a thread idle nearly half of the time. More threads would each wake as often, for less
-// work.
-constexpr double kRatePerThread = 85'000;
+// Leaves a thread idle for a third of the time, so that it keeps up even while it shares its core.
+// More threads would each wake as often, for less work.
+constexpr double kRatePerThread = 70'000;
 constexpr double kHttpRatePerThread = 20'000;
 // Below this rate from one client to one group, most requests leave alone, at five times the cost.
 constexpr double kLoneRatePerChannel = 400;
