@@ -219,7 +219,10 @@ bool Applier::checkpoint_due() const {
   const uint64_t used = disk_.usage().used_bytes;
   const uint64_t budget = context_.settings.log_bytes;
   // Each replica keeps its own rhythm, so that a majority seldom writes checkpoints at once.
-  const auto own = [this](uint64_t period) { return period - period / 16 * context_.id; };
+  // A rush finds them all in step, so they also spread its first ones over most of a period.
+  const auto own = [this](uint64_t period) {
+    return period - period / (in_step_ ? context_.size() + 1 : 16) * context_.id;
+  };
   const bool recent = context_.now < checkpoint_began_ + kLeastCheckpointGap;
   const uint64_t enough = recent ? budget / 2 : std::min(budget / 2, kUsualCheckpointBytes);
   return hollow_budget_ || peer_needs_checkpoint() ||
@@ -340,6 +343,7 @@ void Applier::poll() {
     checkpointing_ = true;
     log_.save_solid();
     requests_at_checkpoint_ = context_.counters.requests_applied;
+    in_step_ = context_.now >= checkpoint_began_ + kCheckpointPeriod;
     checkpoint_began_ = context_.now;
     machine_.checkpoint(encode_meta(dispatched_), [this, index = dispatched_.index] {
       checkpointing_ = false;

@@ -83,6 +83,7 @@ class Applier {
   Instant checkpoint_began_;
   uint64_t requests_at_checkpoint_ = 0;
   uint64_t used_after_trim_ = 0;
+  bool in_step_ = true;  // The load did not cause the last checkpoint.
   bool checkpointing_ = false;
   bool installing_ = false;
   pace::Disk disk_pace_{context_, roster_};
