@@ -29,7 +29,8 @@ void PartyIndex::set(uint32_t strip, uint64_t lengths) {
     members.sets[choice] = (kWanted.sets[choice] & short_lengths) != 0;
   uint32_t at = strip;
   for (const uint32_t start : level_starts_) {
-    const Words bit = Words{} + static_cast<uint16_t>(1U << at % kFanOut);
+    const auto mask = static_cast<uint16_t>(1U << at % kFanOut);
+    const Words bit = Words{} + mask;
     at /= kFanOut;
     for (size_t choice = 0; choice < 2; ++choice) {
       Words& words = nodes_[start + at].sets[choice];
