@@ -77,9 +77,9 @@ function(tessera_optimize_at_link name)
   if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT TESSERA_SANITIZE AND NOT CMAKE_BUILD_TYPE STREQUAL Debug)
     # At -O3, GCC sees an overflow in every append to an empty vector.
     target_compile_options(tessera_${name} PRIVATE -O3 -flto -Wno-stringop-overflow)
-    # A request passes many small functions, whose loops mostly run once. Inlining the first and
-    # leaving the second alone saves the apply thread 4%.
-    target_compile_options(tessera_${name} PRIVATE -fno-tree-vectorize -fno-unswitch-loops
+    # A request passes many small functions, whose loops mostly run once. Inlining those functions,
+    # and making no copies of their loops, saves the apply thread 3%.
+    target_compile_options(tessera_${name} PRIVATE -fno-unswitch-loops
                            --param=max-inline-insns-auto=120 --param=inline-unit-growth=100)
     # A link below -O2 would otherwise merge functions that differ only in their types, although
     # these objects rely on types not aliasing. That miscompiles them.

@@ -58,7 +58,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 |---|---|
 | How to lay out the inventory in memory | [apply-cache-misses](apply-cache-misses.md) |
 | How near the apply thread is to its floor, and its pauses | [apply-floor](apply-floor.md) |
-| What the apply thread spends on a request, what went, and what could go next | [apply-in-place](apply-in-place.md), [apply-once](apply-once.md) |
+| What the apply thread spends on a request, what went, and what could go next | [apply-in-place](apply-in-place.md), [apply-once](apply-once.md), [apply-late-counters](apply-late-counters.md) |
 | Who owns an event's seats, results and residence | [one-owner](one-owner.md) |
 | The pace, who is late, and what is no queue | [one-pace](one-pace.md) |
 | Five groups on separate machines | [five-groups](five-groups.md) |

@@ -616,7 +616,7 @@ TEST(TicketService, AnArrivalThatLogTimeHasSteppedBackPastIsNotRecent) {
   custody.holdings().settle(kEvent, arrived);
   const auto age_at = [&](UnixMs time) {
     node.service->begin_entry({++node.index, time});
-    return custody.load({}, 0).hottest.at(0).arrived_ms_ago;
+    return custody.load({}, {}).hottest.at(0).arrived_ms_ago;
   };
   EXPECT_EQ(age_at(kArrivedAt + 3000), 3000);
   EXPECT_EQ(age_at(kArrivedAt - 3'600'000), std::nullopt);
