@@ -57,7 +57,7 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
 
  private:
   void begin_entry(const EntryStart& entry) override;
-  bool awaits_time() override { return state_->awaits_time(); }
+  std::optional<UnixMs> awaits_time() override { return state_->awaits_time(); }
   void expect(std::span<const Request> requests) override { state_->expect(requests); }
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override;
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override;

@@ -40,7 +40,7 @@ class TicketMachine final : public StateMachine {
     if (watcher_) watcher_(index_, service_.custody());
     return service_.sample_state();
   }
-  bool awaits_time() override { return service_.awaits_time(); }
+  std::optional<UnixMs> awaits_time() override { return service_.awaits_time(); }
   state::CheckpointJob freeze(Bytes meta) override { return service_.freeze(std::move(meta)); }
   bool install(const Snapshot& snapshot) override { return service_.install(snapshot); }
   Checksum state_digest() override { return service_.state_digest(); }

@@ -154,9 +154,25 @@ TEST_F(ListTest, LatePositionsAreExactInALongLine) {
     ASSERT_EQ(entry(buyer).position, buyer / 2 + 1);
 }
 
+TEST_F(ListTest, AFullListRefusesOnlyNewBuyers) {
+  open_list(one_row(1));
+  join(0);
+  // As if they had joined and left. That spares the test most of the time and memory.
+  auto& entries = const_cast<Entries&>(seats().list()->line().entries());
+  for (BuyerId buyer = 1; buyer < 9'999'999; ++buyer) {
+    entries.prefetch_find(buyer + 16);
+    entries.enter(buyer);
+  }
+  EXPECT_EQ(join(20'000'000).state, EntryState::kWaiting);
+  EXPECT_EQ(status(JoinList{20'000'001, {{1}}}), Status::kListFull);
+  EXPECT_EQ(join(5).state, EntryState::kWaiting);
+  EXPECT_EQ(info().entries, 10'000'000);
+}
+
 TEST_F(ListTest, AnEntryThatCannotFitLocksNothingAndLetsTheGroupSleep) {
   open_list(one_row(3));
   join(1, 4);
+  EXPECT_EQ(group().tenants().rounds_due_by(), kStart + 1020);
   EXPECT_TRUE(group().ages_holds());
   wait(1000);
   EXPECT_FALSE(group().ages_holds());

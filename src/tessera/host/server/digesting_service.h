@@ -31,7 +31,7 @@ class DigestingService final : public Service {
     service_->read(request, stamp, sink);
   }
   Checksum sample_state() override { return service_->sample_state(); }
-  bool awaits_time() override { return service_->awaits_time(); }
+  std::optional<UnixMs> awaits_time() override { return service_->awaits_time(); }
   bool wants_steps() override { return service_->wants_steps(); }
   bool take_erasures() override { return service_->take_erasures(); }
 

@@ -56,7 +56,10 @@ void Leader::tell_time() {
   peers::Context& context = parts_.context;
   const std::optional<UnixMs> now = time();
   if (!now) return;
-  const UnixMs due = std::max(*now, parts_.log.last_time() + kTellTimeMs);
+  const UnixMs last = parts_.log.last_time();
+  // A time that the log has reached is one whose entry the service has yet to see.
+  const UnixMs awaited = context.awaits_time > last ? context.awaits_time.value_or(0) : UINT64_MAX;
+  const UnixMs due = std::max(*now, std::min(awaited, last + kTellTimeMs));
   if (!context.due(context.now + std::chrono::milliseconds(due - *now))) return;
   // A group that rests wakes for this one entry.
   context.busy_until = std::max(context.busy_until, context.now);

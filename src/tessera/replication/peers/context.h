@@ -52,9 +52,10 @@ struct Context {
   std::optional<Index> split;
   std::optional<UnixMs> unmarked_gap_from;  // See Machine::needs_gap_unmarked.
   bool catching_up = false;                 // Written by transfers alone.
-  bool hollow = false;       // Its log starts past its state. Written by the applier alone.
-  bool awaits_time = false;  // As the service last said. Written by the applier alone.
-  bool wants_steps = false;  // The same.
+  bool hollow = false;  // Its log starts past its state. Written by the applier alone.
+  // These two are as the service last said. Written by the applier alone.
+  std::optional<UnixMs> awaits_time;
+  bool wants_steps = false;
   // Its log waits for a disk that keeps writing, and that it has no cause to think slower than the
   // others. Written by the applier alone.
   bool at_disks_pace = false;

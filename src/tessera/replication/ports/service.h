@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "tessera/replication/wire/request.h"
@@ -55,8 +56,9 @@ class Service {
   virtual void read(const Request& request, Stamp stamp, AnswerSink& sink) = 0;
   // Comes after each entry's requests, so it is quick. Replicas compare what it returns.
   virtual Checksum sample_state() = 0;
-  // Asked between entries. While it is true, one comes at least every second, even with no request.
-  virtual bool awaits_time() { return false; }
+  // Asked between entries. While it gives a time, one comes at least every second even with no
+  // request, and one comes at that time. Replicas need not agree on it.
+  virtual std::optional<UnixMs> awaits_time() { return std::nullopt; }
   // Asked between entries too. While it is true, each entry that has a later time has `stepped`.
   virtual bool wants_steps() { return false; }
   // Asked every few seconds. True if the log may hold payloads that the state has erased, unless

@@ -73,7 +73,7 @@ class Applier::Batch final : public Job {
   Applier& applier_;
   std::vector<std::pair<consensus::EntryPtr, uint64_t>> work_;
   std::vector<replies::AppliedEntry> applied_;
-  bool awaits_time_ = false;
+  std::optional<UnixMs> awaits_time_;
   bool wants_steps_ = false;
 };
 

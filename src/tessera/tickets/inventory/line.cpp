@@ -11,14 +11,18 @@ uint64_t key_of_seats(std::optional<uint16_t> section, std::optional<uint16_t> t
 }
 uint64_t key_of_pool(uint16_t pool) { return uint64_t{pool + 1U} << 32; }
 
-bool fits(const api::Wanted& wanted, const Stock& stock) {
+// For the queues of one scope in turn. They share the count of its free seats, which is slow to
+// find.
+bool fits(const api::Wanted& wanted, const Stock& stock, std::optional<uint64_t>& free_in_scope) {
   const auto& [best, standing] = wanted;
   if (standing.count > 0) return stock.free_standing(standing.pool, kGeneralSale) >= standing.count;
   const FreeSeats& free = stock.free_seats();
   if (free.count() < best.count) return false;
   const FreeSeats::Filter filter{best.section, best.tier};
-  return free.first_room_for(best.count, filter) ||
-         (best.allow_split && count_of(free.lowest(best.count, filter)) == best.count);
+  if (free.first_room_for(best.count, filter)) return true;
+  if (!best.allow_split) return false;
+  if (!free_in_scope) free_in_scope = count_of(free.lowest(api::kMaxParty, filter));
+  return *free_in_scope >= best.count;
 }
 
 }  // namespace
@@ -48,7 +52,7 @@ EntryNumber Line::join(api::BuyerId buyer, const api::Wanted& wanted, std::optio
   const Rank rank = lot ? *lot : next_late_rank_++;
   queues_[queue].waiting.add({rank, number}, entries_);
   positions_.add(rank);
-  reset_bid(queues_[queue].scope);
+  if (entries_[number].place == 0) reset_bid(queues_[queue].scope);
   return number;
 }
 
@@ -104,11 +108,12 @@ void Line::note_any_freed() {
 std::optional<EntryNumber> Line::review(ScopeNumber scope, const Stock& stock) {
   std::optional<Bid> best;
   std::optional<EntryNumber> first;
+  std::optional<uint64_t> free_in_scope;
   for (const QueueNumber number : scopes_[scope].queues) {
     const Queue& queue = queues_[number];
     if (queue.waiting.empty()) continue;
     const ListQueue::Node head = queue.waiting.at(0);
-    if ((best && best->rank < head.rank) || !fits(queue.wanted, stock)) continue;
+    if ((best && best->rank < head.rank) || !fits(queue.wanted, stock, free_in_scope)) continue;
     const Bid bid{head.rank, entries_[head.entry].buyer, scope};
     if (best && *best < bid) continue;
     best = bid;

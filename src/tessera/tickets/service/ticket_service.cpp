@@ -133,7 +133,10 @@ Checksum TicketService::sample_state() {
   return {outcomes.value + (event != nullptr ? event->digest_of_seats().value : 0)};
 }
 
-bool TicketService::awaits_time() { return parts_->group.ages_holds(); }
+std::optional<UnixMs> TicketService::awaits_time() {
+  if (!parts_->group.ages_holds()) return std::nullopt;
+  return parts_->group.tenants().rounds_due_by();
+}
 
 bool TicketService::wants_steps() { return parts_->group.needs_gaps_returned(); }
 

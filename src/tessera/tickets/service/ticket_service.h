@@ -40,7 +40,7 @@ class TicketService final : public Service {
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override;
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override;
   Checksum sample_state() override;
-  bool awaits_time() override;
+  std::optional<UnixMs> awaits_time() override;
   bool wants_steps() override;
   bool take_erasures() override;
 

@@ -54,6 +54,13 @@ void Tenants::reset_rounds() {
   }
 }
 
+UnixMs Tenants::rounds_due_by() const {
+  // A list's rounds of that time take under half a millisecond, so a whole tour may open at once.
+  constexpr UnixMs kMostRoundsAtOnce = 20;
+  if (lane_.rounds.empty()) return UINT64_MAX;
+  return std::min(lane_.rounds.begin()->first, UINT64_MAX - kMostRoundsAtOnce) + kMostRoundsAtOnce;
+}
+
 bool Tenants::awaits_round(UnixMs now) {
   return std::ranges::any_of(lane_.rounds, [&](const Lane::Alarm& round) {
     const api::EventId id = round.second;

@@ -73,12 +73,14 @@ class Tenants {
   [[nodiscard]] bool has_live_holds() { return next_to_ring() != nullptr; }
   // The live holds keep the time that they had left.
   void move_holds(UnixMs from, UnixMs to);
-  // These three are in rounds.cpp. The first runs the waiting lists' rounds of the milliseconds
+  // These four are in rounds.cpp. The first runs the waiting lists' rounds of the milliseconds
   // after `after`, up to `now`, each after the expiries of its time. Earlier rounds are passed
   // over.
   void run_rounds(UnixMs after, UnixMs now);
   // After a load or a step back of time: any list may have something to do in its next round.
   void reset_rounds();
+  // When an entry should come, so that not too many rounds fall to it. It may be the end of time.
+  [[nodiscard]] UnixMs rounds_due_by() const;
   // As in ListRules, for any of them.
   [[nodiscard]] bool awaits_round(UnixMs now);
   // Lets `leap` change the numbering of each live or dormant event, after a restore.

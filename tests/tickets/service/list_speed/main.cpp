@@ -24,8 +24,8 @@ constexpr api::EventId kListed = api::event_id(2, 0);
 constexpr uint16_t kSections = 50;
 constexpr size_t kEntryRequests = 512;
 constexpr uint64_t kEntriesPerCheckpoint = 1000;
-// An idle group logs the time this often.
-constexpr uint64_t kIdleMs = 900;
+// The longest that a failover may take. The first entry afterwards has all the rounds of that time.
+constexpr uint64_t kFailoverMs = 3000;
 
 double thread_s() {
   timespec now{};
@@ -181,7 +181,7 @@ void run(uint64_t buyers) {
   sale.restart();
 
   sale.apply({sale.call(kListed, api::Amend{.opens_at = sale.now() + 2})});
-  await_offers(sale, "offers in an idle group", kIdleMs, 0);
+  await_offers(sale, "offers after a failover", kFailoverMs, 0);
 
   std::vector<api::HoldId> holds;
   for (api::OfferPage page;
