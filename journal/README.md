@@ -64,6 +64,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Five groups on separate machines | [five-groups](five-groups.md) |
 | How a date leads to its series, and what a change does to an order | [series](series.md) |
 | Where the feed of orders keeps its records and its readers' places | [order-feed](order-feed.md) |
+| How a waiting list orders and offers, and how holds are frozen | [waiting-list](waiting-list.md) |
 | How an event is cancelled | [cancelling](cancelling.md) |
 | How to save the inventory | [inventory-checkpoints](inventory-checkpoints.md) |
 | How to keep every result | [stored-results](stored-results.md), [random-keys](random-keys.md) |

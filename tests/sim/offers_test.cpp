@@ -10,8 +10,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, IdleList, kScriptSeeds);
 TEST_P(IdleList, ItsOpeningIsLoggedAtOnceAndThenTheGroupRests) {
   start();
   const UnixMs opens_at = true_time(world->now() + 3s);
-  ASSERT_EQ(status_of(send(api::Amend{.hold_ms = 2000, .opens_at = opens_at})), api::Status::kOk);
-  ASSERT_EQ(status_of(send(api::SetList{})), api::Status::kOk);
+  ASSERT_EQ(status_of(send(api::Amend{.hold_ms = 2000, .opens_at = opens_at}, 0)),
+            api::Status::kOk);
+  ASSERT_EQ(status_of(send(api::SetList{}, 0)), api::Status::kOk);
   ASSERT_EQ(status_of(send(api::JoinList{7, {{2}}})), api::Status::kOk);
   const auto wait_until = [&](UnixMs time) {
     wait(static_cast<int64_t>(time - true_time(world->now())) * 1ms);
