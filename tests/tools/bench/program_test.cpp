@@ -96,6 +96,23 @@ TEST_F(Program, RunsEveryTrafficKeyAndReportsEveryField) {
   }
 }
 
+// The run's first holds are frozen, and their buyers wait for three times a hold's life.
+TEST_F(Program, RunsADrawnSaleThroughAStopOfThePayments) {
+  const Ran ran = shell(command(
+      "bench " WORKLOADS
+      "/drawn-onsale.toml --groups 1 --setting log_bytes=16777216 --rate 1000 --set duration_s=4 "
+      "--set clients=2 --set users=500 --set traffic.bot_users=50 --set inventory.sections=1 "
+      "--set inventory.rows=8 --set inventory.standing=20 --set inventory.hold_ttl_s=0.5 "
+      "--set waiting_list.opens_at_s=1 --set waiting_list.max_offers=30 "
+      "--set 'after_hold.think_ms=[1,100]' --set payment_stop.at_s=1 --set "
+      "payment_stop.for_s=1.5"));
+  ASSERT_EQ(ran.code, 0) << ran.output;
+  for (const char* field : {"/outcomes/joined", "/outcomes/offers_read", "/waiting_list/offers",
+                            "/waiting_list/bots_share_of_entries", "/payment_stop/holds_thawed"}) {
+    EXPECT_GT(number(field), 0) << field;
+  }
+}
+
 TEST_F(Program, RepeatsAndRetriesRandomKeys) {
   const Ran ran = bench(
       "--groups 1 --setting log_bytes=16777216 --set duration_s=1 --set traffic.request_ids=random "
