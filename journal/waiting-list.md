@@ -62,6 +62,10 @@ Those are five million buyers, and the changes were not timed apart. Abseil pref
 **The guess that reserved memory is free was wrong,** since a replica's heap touches its pages ahead. The index is 256 tables of unequal shares, so they do not all double at once: the longest entry of 512 joins took 0.8 ms.
 Hashing the lot takes two blocks of SHA-256, and keeping the state after the first would save perhaps a tenth of a join. That was not built.
 
+A full list of ten million, built with -O1, took 0.54 µs a join, as did a hold, and 46 bytes an entry. Its start took 2.3 s, an offer 2.0 to 2.2 µs, and the longest entry while it offered a refunded house again 0.6 ms.
+The first entry after a gap of 3 s made all 19,970 offers of the opening, in 40 ms.
+On ten real replicas at 12,000 requests a second, a list of 300,000 moved three times, frozen for at most 4 ms, and its opening left a silence of at most 8 ms.
+
 ## Freezing
 
 | Option | Verdict |
