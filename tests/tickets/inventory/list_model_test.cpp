@@ -125,7 +125,7 @@ class ListSale {
   uint64_t below(uint64_t bound) { return random_() % bound; }
 
   Result both(const Command& command, EventId id) {
-    const Result result = twin_.call(command, id);
+    Result result = twin_.call(command, id);
     EXPECT_EQ(real_.call(command, id), result) << name_of(command);
     return result;
   }

@@ -1,6 +1,6 @@
 #include "tessera/tickets/inventory/list_view.h"
 
-#include <ranges>
+#include <boost/iterator/counting_iterator.hpp>
 
 #include "tessera/tickets/inventory/reads.h"
 #include "tessera/tickets/inventory/waiting_list.h"
@@ -91,10 +91,9 @@ Result ListView::run(const api::ReadOffers& command) const {
   if ((after == 0 && command.after != 0) || after > state_.holds().issued())
     return Status::kCursorTooOld;
   const auto& offers = list().offers();
-  const auto places = std::views::iota(0U, offers.size());
+  using Place = boost::counting_iterator<uint32_t>;
   const auto is_known = [&](uint32_t place) { return offers[place].hold <= after; };
-  const auto first =
-      static_cast<uint32_t>(std::ranges::partition_point(places, is_known) - places.begin());
+  const uint32_t first = *std::partition_point(Place(0), Place(offers.size()), is_known);
   const uint32_t count = std::min({command.limit, api::kMaxItemsPerPage, offers.size() - first});
   api::OfferPage page{.next = command.after};
   for (uint32_t place = first; place < first + count; ++place)
