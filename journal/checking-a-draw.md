@@ -33,6 +33,10 @@ No wrong answer of the inventory's. Three things that the manual did not say, an
 | 14 | In the same situation, the model went back to the group's time and ran rounds on its way forward again | The inventory |
 | `MoveSeeds.MovesAmidSteps...` | There a hold can also gain more time than its age, and the model's unsigned age wrapped in an `Extend` | The inventory |
 
+About one in 500 of the seeds with steps of the clocks fails another check, the oracle's `log time` (9734 and 10264, while timing was as it was then). No list is involved.
+A group is paused for 7 s while all clocks go back by 8 s. Log time then waits for the clocks while commits flow, and the leader keeps the outage's flag for the first entry with a later time.
+That entry let holds stand still for 14 and 114 ms. It is known issue 106. The oracle was left as it is.
+
 ## The workload
 
 A fan's ID decides its party's size, and bots draw theirs alike, so only the order can part their
