@@ -165,6 +165,34 @@ def test_an_event_that_went_to_a_group_which_the_file_lacks_has_one_seller():
     promise_one_seller(cluster, web, old)
 
 
+def test_status_says_that_two_groups_sell_an_event_after_a_recovery_that_forgot_one() -> None:
+    cluster, old = with_gala_in_group_0(groups=1)
+
+    def work(new: list[Machine]) -> None:
+        cluster("add-group", "127.1.1.1:10100")
+        cluster.start(1, 0)
+        for machine in new:
+            machine.get_file()
+        eventually(lambda: cluster("event", "move", "gala", "--to", 1, check=False).returncode == 0,
+                   "the move")
+        eventually(lambda: cluster("status", check=False).returncode == 0, "a sound status")
+        cluster.stop((1, 0))
+
+    lose(cluster, old, work, with_the_new_file=False)
+    stale = old[0].as_a_stale_caller()
+    recover(cluster, places_of(old), "--accept-loss", **stale)
+    cluster.start(1, 0)
+    present = cluster.file.read_text()
+    stale["file"].write_text(stale["file"].read_text() + present[present.rindex("[[group]]"):])
+
+    def alarm() -> str:
+        done = cluster("status", check=False, **stale)
+        return str(done.stdout) if done.returncode == 4 else ""
+
+    said = eventually(alarm, "the alarm")
+    promise("SOLD TWICE: groups 0 and 1 each sell evt_" in said, said)
+
+
 def test_a_file_that_lacks_a_group_which_has_called_is_refused() -> None:
     cluster, old = with_gala_in_group_0(groups=1)
     cluster("add-group", "127.1.1.1:10100")

@@ -1,0 +1,64 @@
+# Balancing by capacity
+
+**Problem.** At full size, two groups on poor hosts answered 169,000 a second each of 355,000. The balancer made 59 moves in 30 s, and went on offering them as much as the others.
+A cluster answers the sum, over its groups, of the lesser of what each is offered and what it can carry. So it sells all that it can only if no group has room while another sheds.
+
+## Causes
+
+| Cause | How we knew | Now |
+|---|---|---|
+| The rule evened out load. Its only word on capacity was a strain, which rose by a tenth each 3 s, and not at all while most groups shed or any event moved | Reading. Half the capacity took seven steps, each followed by moves | Every replica measures its group's limit, and the rule evens out load over capacity |
+| The meter shared shed calls out by what each event had sent. But since [the lanes](two-rules-of-pace.md#one-shows-rush) only the hottest events lose calls, so it charged a hit's calls to its neighbours | Reading | Each body names the event of one shed call, drawn at random |
+| At an overloaded source, a move took a hundred rounds before it froze the event. A round counted its wait for the apply thread, so none was short | The simulator: at four times a group's capacity, twelve small events had not left it after 15 s, and each had sent 63 to 104 pieces | A round's time begins when it is packed, and a round of one piece is short |
+| A mover had one client's share of a full target | [The model](bugs/uneven-load-past-capacity.md) | It has four |
+| Eight events moved at once, however small, and a small move mostly waits for commits | Reading. Its gain was not measured by itself | An event under 256 KiB counts an eighth |
+
+## What a group can carry
+
+- **While it sheds,** what it serves is its limit. It must have shed in six more periods of 250 ms than not, and the limit is a mean over up to 15 s, with a doubt of 3% and two standard errors. A change by 1.35 times begins a new mean.
+- **While its busiest thread is over 80% busy,** the limit is what it serves over that share. Below that a thread tells little, since small batches cost more for each request. Links and disks have no such figure, and show only by shedding.
+- **Otherwise it counts as the median,** or as a quarter above the most that such a group has carried. So a wrong guess overloads it by little, and a stronger group is filled in steps.
+- Groups within each other's doubt count as equal. A limit fades from 5 minutes on, because a group that is spared cannot show that it has recovered.
+
+The gauge is in each replica, and not in the balancer, so that neither a group's new leader nor group 0's forgets a weak group and floods it.
+
+## Whose calls were shed
+
+| Option | Why not, or why |
+|---|---|
+| Infer it from the events that are served most | It cannot tell two capped events apart |
+| Count the gaps in clients' counters | Keys and reads have none |
+| A call that reports counts | A new command, from each of thousands of clients, just when the group is full |
+| **A tag in the upper half of the body's count** | Chosen. It costs no bytes, a relay merges two by a weighted draw, and it is unbiased. It is sent only from format 6 |
+
+## What the model showed
+
+`tests/tickets/balance/demand_test.cpp`, with 10 to 100 seeds. In the order in which they were found:
+
+| Tried | Result |
+|---|---|
+| Full after five shedding periods of eight, and a limit held within the last 2 s | Two stalls in a row passed for a limit of 193 of 300. With capacities that swing by a fifth, 27 to 41 moves a minute. With the long mean and the count, at most 15 in 29 seeds of 30 |
+| Each group's own limit, however short the measurement | Equal groups with stalls differed by up to 1.22 in 4 seeds of 30. With the doubt, in none |
+| Moves between full groups at any time | They are slow, and used up their sources' budgets while a group stood at a fifth of its capacity for 10 s. Now only once all are full |
+| Acting when one group has 5% to spare | Late moves in 14 seeds of 30 at the capacity, for a gain of 2%. The cluster's unused part, at 3%, left 5 |
+| No events for a group that sheds at all | Its meter lags, so the second look passed it over. It now takes some while it is below its known limit, which left 1 |
+| A large show goes to a stronger group whenever that evens out more | It counts as moved for the 16 s of its copy, and sells nothing more if all are full. Now only while the mean is below the capacity |
+
+Seeds of 100 that fail, in the final code:
+
+| | Before | Now |
+|---|---|---|
+| Twice the capacity: even in the end | 11 | 0 |
+| Twice the capacity: a sixth group has 0.85 of its share after 15 s | 36 | 0 |
+| Two of five at half the capacity, offered 1.02 to 2 times the sum: 95% from 14 s on | | 0 |
+| The same: no move from 30 s on | | 2, at 1.1 times |
+| A capacity falls to 0.4, and returns: 95% after 15 and 20 s | | 0 |
+| Equal groups up to the capacity: even within 5 s, and no later move | 3 | **12**, all but one at 0.9 or 1.0, and mostly by one to three late moves |
+| Equal groups with stalls: even, and at most 5 later moves | 0 | **7** |
+
+The last two rows are the price: a group that sheds a little is now measured, and its limit then drifts by a few percent. The "before" figures are [the earlier entry's](balancer-churn.md#without-the-movers-window).
+
+## Wrong guesses
+
+- **That the simulator could be scaled down freely.** With 600 small requests a second, the least window is a queue of seconds, and no call is shed for as long. Its calls now have 2 KiB each.
+- **That a group's slowdown shows at once.** Calls first wait in the clients, uncounted, so for a second or two the group looks idle, and can be sent an event or two.
