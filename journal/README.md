@@ -71,6 +71,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | How to change an event that sells | [corrections](corrections.md) |
 | How to move an event that sells, and which | [moves](moves.md) |
 | Why the balancer churned | [balancer-churn](balancer-churn.md) |
+| How to sell the sum of unequal groups | [balance-by-capacity](balance-by-capacity.md) |
 | What log time does when clocks that were ahead are set right | [log-time](log-time.md) |
 | How to keep a hold from ending early | [holds-stand-still](holds-stand-still.md) |
 | What the CSV import refuses | [manifest-import](manifest-import.md), [importer-asks](importer-asks.md) |
@@ -541,7 +542,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A total with a price of its own went on sale | [total-with-its-own-price-goes-on-sale](bugs/total-with-its-own-price-goes-on-sale.md) |
 | Two leads about 429, which needed no change | [two-leads-about-429](bugs/two-leads-about-429.md) |
 | Two steps back at the start of an outage lengthen holds | [two-steps-back-as-an-outage-begins](bugs/two-steps-back-as-an-outage-begins.md) |
-| Past capacity the load may not get even (open) | [uneven-load-past-capacity](bugs/uneven-load-past-capacity.md) |
+| Past capacity the load may not get even | [uneven-load-past-capacity](bugs/uneven-load-past-capacity.md) |
 | Set-aside files that could not be read stopped a healthy replica | [unreadable-set-aside-files](bugs/unreadable-set-aside-files.md) |
 | A receipt overturned the vouch for an unused founder | [vouch-for-an-unused-founder](bugs/vouch-for-an-unused-founder.md) |
 | `vouch` was refused just after the others had started | [vouch-just-after-a-start](bugs/vouch-just-after-a-start.md) |

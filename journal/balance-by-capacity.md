@@ -43,6 +43,8 @@ The gauge is in each replica, and not in the balancer, so that neither a group's
 | Acting when one group has 5% to spare | Late moves in 14 seeds of 30 at the capacity, for a gain of 2%. The cluster's unused part, at 3%, left 5 |
 | No events for a group that sheds at all | Its meter lags, so the second look passed it over. It now takes some while it is below its known limit, which left 1 |
 | A large show goes to a stronger group whenever that evens out more | It counts as moved for the 16 s of its copy, and sells nothing more if all are full. Now only while the mean is below the capacity |
+| Patience whenever most groups shed, and a bound of 1.13 then | Swings no longer failed in 2 seeds of 100, but late moves among unequal groups rose from 2 to 6. Dropped |
+| Less of the doubt for a limit that is far from the others | No late moves among unequal groups, but 16 seeds with stalls against 7, and 21 at 0.9 of the capacity against 8. Dropped |
 
 Seeds of 100 that fail, in the final code:
 
@@ -57,6 +59,30 @@ Seeds of 100 that fail, in the final code:
 | Equal groups with stalls: even, and at most 5 later moves | 0 | **7** |
 
 The last two rows are the price: a group that sheds a little is now measured, and its limit then drifts by a few percent. The "before" figures are [the earlier entry's](balancer-churn.md#without-the-movers-window).
+
+## On real processes
+
+`scripts/bench-balance`, with three groups of three behind links of 100 Mbit/s and two behind 50. Every answer was checked. Three such clusters ran side by side on 32 cores, which was too many:
+they took over 21 cores, their processors waited 55 and 71 s for the host, and every generator fell behind. With the balancer off and every group shedding, the five answered 38,100 a second.
+
+| Offered | Answered in seconds 12 to 15 | From 15 s on, by 3 s | Moves, and after 16 s | The last began at (s) |
+|---|---|---|---|---|
+| 40,000 | 35,200, or 92.5% | 90 to 96.5% | 64, 10 | 32.9 |
+| 40,000 | 36,700, or 96.4% | 91 to 100% | 23, 5 | 30.1 |
+| 40,000 | 38,000, or 99.6% | 96 to 102% | 20, 11 | 22.6 |
+| 53,000, and a sixth group after 10 s | 38,400 and 38,600. It had its share 7.6 and 6.8 s after its start | 46,300 to 48,600 from 21 s on, of a possible 47,800 | 34, 3 and 22, 2 | 17.5 in both |
+
+So a new group gets its share and the moves then stop. **At 1.05 times the capacity they did not stop, and one run of three missed 95%.** That is known issue 97.
+A trace on a busy machine showed one cause: a weak group's first readings swing, so its doubt is up to half of its limit, it counts as too strong, and further moves follow as the doubt shrinks.
+
+The old rule ran beside the new one only on five cores of a machine with a load of 65 to 90, with links of 24 and 12 Mbit/s and 10,000 offered. In the last 5 s of two runs it answered 7,870 and 7,690, and the new one 8,480 and 8,100.
+It left the weak groups with a fifth of the load each. The new rule answered up to 16% less than the old while it made its first moves, which share those links.
+
+A stutter of whole groups, stopped for 80% and 90% of the time, made no unequal cluster: all five still answered their 60,000 a second.
+
+**An event with 10 million random keys,** at 160,000 a second, moved in 10.4 s between two groups of one, with logs in memory on those five cores. That run was not checked.
+Between two groups of five on one disk, beside 40,000 other calls a second, none of 14 million calls failed. But the move had not ended when the load did, at most 16 s later, and the script did not say why.
+**That was not traced.** The one disk, which took both groups' logs and five copies of the move, is a guess. `bench-moves` now waits for the move.
 
 ## Wrong guesses
 

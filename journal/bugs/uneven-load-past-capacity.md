@@ -1,4 +1,6 @@
-# Past capacity the load may not get even (open)
+# Past capacity the load may not get even
+
+Mended by [balancing by capacity](../balance-by-capacity.md), which gives a mover four shares after all. The tests below now assert the opposite. The rest is as it stood before.
 
 Known issues 34 and i. An outside check (a model) found that the test of this had been weakened.
 

@@ -27,7 +27,7 @@ class Rush {
   // Shows are created in the first `founders` of the groups. The others are down.
   Rush(uint64_t seed, const std::vector<double>& capacities, GroupId founders)
       : cluster_(seed, 0, scaled_settings(), capacities.size(), 3), capacities_(capacities) {
-    for (GroupId group = 0; group < capacities.size(); ++group) {
+    for (GroupId group = 0; group < cluster_.size(); ++group) {
       set_capacity(group, capacities[group]);
       for (Node& node : cluster_.group(group).nodes) {
         if (group >= founders) node.kill();

@@ -300,6 +300,17 @@ TEST(MovingDemand, StallsAreNotTakenForChangesOfDemand) {
   }
 }
 
+// A known issue: in this seed stalls in a row make a group shed for long enough to be measured.
+TEST(MovingDemand, ALimitThatIsMeasuredAmidStallsIsExpectedToCauseLateMoves) {
+  Market market(0.67 * kGroups * kCapacity, 76);
+  market.stall(/*every=*/2s, /*longest=*/300ms);
+  market.rerank();
+  market.run_for(20s);
+  market.take_orders();
+  market.run_for(20s);
+  EXPECT_GT(market.take_orders(), 5);
+}
+
 TEST(MovingDemand, AtTwiceTheCapacityItMakesFewMoves) {
   for (unsigned seed = 1; seed <= kSeeds; ++seed) {
     Market market(2 * kGroups * kCapacity, seed);
