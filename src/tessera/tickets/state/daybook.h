@@ -17,8 +17,12 @@ namespace tessera::state {
 // Earlier log formats have no daybook.
 constexpr uint8_t kDaybookFormat = 6;
 // So many events in each checkpoint get keys of their own at once. The busiest mostly come first,
-// and their bytes are then written only once.
+// and their bytes are then written only once. The simulator has few events, and should have tails.
+#ifdef TESSERA_TEST_HOOKS
+constexpr size_t kEventsSavedAlone = 1;
+#else
 constexpr size_t kEventsSavedAlone = 1024;
+#endif
 
 // An event has at most one tail of each kind.
 struct Tail {

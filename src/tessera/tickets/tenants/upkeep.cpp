@@ -12,8 +12,9 @@ constexpr size_t kMaxLookaheadBytes = 160;
 constexpr size_t kTenantsInCache = 256;
 // Enough cache misses to keep the memory busy, and few enough lines to stay in the cache.
 constexpr size_t kEventsExpiredTogether = 16;
-constexpr size_t kEventsFlushedAhead = 4;
-// A step of a sweep ends with the event in which it passes this many clients.
+constexpr size_t kEventsAhead = 4;
+// A step of a sweep ends with the event in which it passes this many clients. An event itself takes
+// as long as eight.
 constexpr size_t kClientsPerStep = 2048;
 
 }  // namespace
@@ -87,12 +88,21 @@ void Tenants::expect(std::span<const Request> requests) {
 
 bool Tenants::gather_due(UnixMs now) {
   auto& alarms = lane_.alarms;
-  for (; due_.size() < kEventsExpiredTogether && !alarms.empty() && alarms.top().first <= now;
-       alarms.pop()) {
-    Show* show = find_show(alarms.top().second);
-    if (show == nullptr || show->alarm_ != alarms.top().first) continue;
-    show->alarm_.reset();
-    if (!show->dormant_) due_.push_back(show);
+  absl::InlinedVector<Lane::Alarm, kEventsExpiredTogether> rung;
+  const auto has_room_for_one = [&] {
+    return due_.size() + rung.size() < kEventsExpiredTogether && !alarms.empty() &&
+           alarms.top().first <= now;
+  };
+  for (; has_room_for_one(); rung.clear()) {
+    for (; has_room_for_one(); alarms.pop())
+      prefetch_key(all_, api::tenant_of(rung.emplace_back(alarms.top()).second));
+    for (const auto& [time, id] : rung) prefetch(find(id), sizeof(Tenant));
+    for (const auto& [time, id] : rung) {
+      Show* show = find_show(id);
+      if (show == nullptr || show->alarm_ != time) continue;
+      show->alarm_.reset();
+      if (!show->dormant_) due_.push_back(show);
+    }
   }
   return !due_.empty();
 }
@@ -148,11 +158,10 @@ std::function<void(state::Batch&)> Tenants::save() {
     return tenant->show_to_change(id);
   };
   for (size_t at = 0; at < changed.size(); ++at) {
-    prefetch(listed(at + 3 * kEventsFlushedAhead).second);
-    if (const auto* far = show_at(at + 2 * kEventsFlushedAhead).seats())
+    prefetch(listed(at + 3 * kEventsAhead).second);
+    if (const auto* far = show_at(at + 2 * kEventsAhead).seats())
       prefetch(&far->journal(), sizeof(inventory::Journal));
-    if (const auto* near = show_at(at + kEventsFlushedAhead).seats())
-      near->journal().prefetch_flush();
+    if (const auto* near = show_at(at + kEventsAhead).seats()) near->journal().prefetch_flush();
     Show& show = show_at(at);
     show.unsaved_ = false;
     if (show.seats_) show.seats_->flush();
@@ -169,11 +178,16 @@ void Tenants::sweep(UnixMs now) {
     tail.kind == state::Tail::kKeys ? show.results_.fold_keys() : show.seats_->flush();
   });
   for (size_t passed = 0; passed < kClientsPerStep && !sweeping_.empty(); sweeping_.pop_back()) {
+    const auto ahead = [&](size_t events) {
+      return sweeping_[sweeping_.size() - 1 - std::min(events, sweeping_.size() - 1)];
+    };
+    prefetch_key(all_, api::tenant_of(ahead(2 * kEventsAhead)));
+    prefetch(find(ahead(kEventsAhead)), sizeof(Tenant));
     const api::EventId id = sweeping_.back();
     Show* const found = find_show(id);
     if (found == nullptr) continue;  // A date that has left with its series.
     Show& show = *found;
-    passed += 1 + show.results_.resident_clients();
+    passed += 8 + show.results_.resident_clients();
     show.results_.sweep();
     show.unswept_ = false;
     Tenant& tenant = of(id);
