@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <latch>
+#include <set>
 #include <thread>
 
 #include "host/net/in_a_copy.h"
@@ -287,6 +288,22 @@ TEST(MadeUpIds, AreKeysWhileAnEventsCallsAreFarApartAndLeaveNoGapInItsStrand) {
       counted += id.counter != 0 ? 1 : 0;
     }
     EXPECT_EQ(id.counter, gap == 0s ? counted : 0);
+  }
+}
+
+TEST(MadeUpIds, OfABusyEventStayOnItsStrandAmongVeryManyQuietOnes) {
+  IdsOfAProcess ids;
+  ids.rush(kEvent);
+  ids.on_answer(kEvent, wire::kStrandFormat);
+  std::set<RequestId> keys;
+  Instant now;
+  for (uint64_t turn = 1; turn <= 1000; ++turn) {
+    ASSERT_EQ(ids.next(kEvent, now += 10ms).counter, turn);
+    for (uint64_t serial = 10 * turn; serial < 10 * turn + 20; ++serial) {
+      const RequestId key = ids.next(api::event_id(serial, 0), now);
+      ASSERT_TRUE(key.counter == 0 && keys.insert(key).second);
+      ids.on_answer(api::event_id(serial, 0), wire::kStrandFormat);
+    }
   }
 }
 

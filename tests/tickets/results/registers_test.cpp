@@ -53,6 +53,17 @@ TEST_F(SmallBounds, MemoryLevelsOffAndEveryRetryGetsItsResult) {
   EXPECT_EQ(recorder_->key_bytes(), 0);
 }
 
+TEST_F(SmallBounds, RegistersOfOneSizeShareTheFiltersBudgetEvenly) {
+  for (int round = 0; round < 4; ++round) {
+    add_keys(1, 10'240);
+    for (int turn = 0; turn < 4; ++turn) age();
+  }
+  const auto registers = Register::load(*store_->view(), 1);
+  ASSERT_EQ(registers.size(), 4);
+  for (const auto& one : registers)
+    EXPECT_EQ(one->header().filter_bytes(), limits_.register_filter_bytes / 4);
+}
+
 // Known issue 95 is the second half: a filter that has been halved lets many new keys through.
 TEST_F(SmallBounds, AFilterSparesNewKeysTheirReadsButForKnownIssue95) {
   auto index = std::make_shared<KeyIndex>();

@@ -10,6 +10,8 @@ constexpr Duration kLongestBurst = 20us;
 // A replica keeps each strand in memory, and writes a page for it at each checkpoint. That costs as
 // much as six free-form keys, so an event that gets its calls further apart than this gets keys.
 constexpr Duration kLongestGapOnAStrand = 500ms;
+// A table of 100,000 events would miss the cache, and hold up the caller whenever it grows.
+constexpr size_t kQuietEventsKept = 2048;
 
 }  // namespace
 
@@ -21,8 +23,21 @@ uint64_t Burst::draw(Instant now) {
   return draw_;
 }
 
+// An event that is forgotten only begins again, with keys and then a new strand.
+Ids::Event& Ids::find_or_add(uint64_t event) {
+  if (!given_ && events_.size() >= 2 * kept_events_ + kQuietEventsKept) [[unlikely]] {
+    absl::erase_if(events_, [&](const auto& entry) {
+      return entry.second.usual_gap >= Event{}.usual_gap ||
+             last_call_ > entry.second.last_call + 4 * kLongestGapOnAStrand;
+    });
+    kept_events_ = events_.size();
+  }
+  return events_[event];
+}
+
 RequestId Ids::with_draw(uint64_t event, uint64_t drawn, Instant now) {
-  auto& [strand, count, last_call, usual_gap, knows_strands] = events_[event];
+  last_call_ = now;
+  auto& [strand, count, last_call, usual_gap, knows_strands] = find_or_add(event);
   if (given_) return {*given_, ++count};
   // A mean of about the last eight. One long pause does not end a strand.
   const Duration gap = now - std::exchange(last_call, now);
@@ -37,7 +52,7 @@ RequestId Ids::with_draw(uint64_t event, uint64_t drawn, Instant now) {
 
 bool Ids::on_answer(uint64_t event, uint8_t format) {
   if (given_ || format < wire::kStrandFormat) return false;
-  return !std::exchange(events_[event].knows_strands, true);
+  return !std::exchange(find_or_add(event).knows_strands, true);
 }
 
 RequestId SharedIds::next(uint64_t event, Instant now) {

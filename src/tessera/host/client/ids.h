@@ -44,7 +44,11 @@ class Ids {
     bool knows_strands = false;
   };
 
+  Event& find_or_add(uint64_t event);
+
   std::optional<Uid> given_;
+  Instant last_call_;
+  size_t kept_events_ = 0;      // When the quiet ones were last forgotten.
   uint64_t keys_ = os::draw();  // It counts them from a random start.
   absl::flat_hash_map<uint64_t, Event> events_;
 };

@@ -105,6 +105,13 @@ RegisterWriter::RegisterWriter(uint64_t event, uint64_t number, uint64_t covered
                        bits_for(keys_left_, kEntriesPerPage, part_bits), block_bits, block_bits});
 }
 
+bool RegisterWriter::halve_filter() {
+  Register::Header& header = made_->header_;
+  if (header.block_bits == header.part_bits) return false;
+  header.stored_block_bits = --header.block_bits;
+  return true;
+}
+
 size_t RegisterWriter::write_part(state::Batch& batch) {
   const Register::Header& header = made_->header_;
   const uint64_t part = next_part_++;

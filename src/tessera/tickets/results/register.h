@@ -23,6 +23,7 @@ class Register {
     uint8_t block_bits = 0;  // In memory.
 
     [[nodiscard]] size_t filter_bytes() const { return sizeof(BloomBlock) << block_bits; }
+    [[nodiscard]] uint64_t keys_per_block() const { return keys >> block_bits; }
   };
 
   // All of the event's, oldest first.
@@ -64,6 +65,8 @@ class RegisterWriter {
 
   [[nodiscard]] const Register::Header& header() const { return made_->header_; }
   [[nodiscard]] uint64_t keys_left() const { return keys_left_; }
+  // Only before the first write. False if the filter can be no smaller.
+  bool halve_filter();
   // Writes about `quota` keys, and takes them off it. Returns the register once it is whole.
   std::shared_ptr<const Register> write(int64_t& quota, state::Batch& batch);
 

@@ -10,7 +10,7 @@ constexpr uint64_t kKeysPerNewKey = 4;
 constexpr uint64_t kMostCheckpointsPerRound = 256;
 
 auto place_of(uint64_t event, const Register& one) {
-  return std::tuple(one.header().keys >> one.header().block_bits, event, one.number());
+  return std::tuple(one.header().keys_per_block(), event, one.number());
 }
 
 }  // namespace
@@ -82,9 +82,15 @@ void Registrar::begin_registers(uint64_t quota) {
     if (account.keys == 0) continue;
     keys_ -= std::exchange(account.keys, 0);
     ++account.works;
-    const RegisterWriter& writer =
+    RegisterWriter& writer =
         *works_.emplace_back(new Work{event, account.bundles->retire_index(event)})->writer;
     begun += writer.keys_left();
+    // A halved filter never grows again, so older ones must not pay for a more generous new one.
+    while (filter_bytes_ + writer.header().filter_bytes() > max_filter_bytes_ &&
+           !by_crowding_.empty() &&
+           writer.header().keys_per_block() <= std::get<0>(*by_crowding_.begin()) &&
+           writer.halve_filter()) {
+    }
     account.filter_bytes += writer.header().filter_bytes();
     filter_bytes_ += writer.header().filter_bytes();
   }

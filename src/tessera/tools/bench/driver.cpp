@@ -223,8 +223,10 @@ class Driver::Loop {
     pulse.answered = tally_.answered();
     pulse.wait_us = flights_.total_wait().count();
     ledger_.take_sales(pulse.sales);
-    pulse.lingering = ledger_.lingering(lineup_);
     pulse.finished = finished_;
+    // The next two visit every event, and find nothing while the first lineup sells.
+    if (pulse.lineup_version <= 1 && !load_over_) return;
+    pulse.lingering = ledger_.lingering(lineup_);
     ledger_.take_parked(lineup_, load_over_, to_settle_);
   }
 

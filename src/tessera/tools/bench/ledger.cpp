@@ -13,8 +13,8 @@ void Ledger::take_parked(const Lineup& lineup, bool all, std::deque<Request>& to
 }
 
 void Ledger::take_sales(std::vector<Sale>& to) {
-  for (auto& [event, account] : accounts_) {
-    if (account.sold != 0) to.push_back({event, std::exchange(account.sold, 0)});
+  for (const auto& [event, places] : std::exchange(sold_, {})) {
+    if (places != 0) to.push_back({event, places});
   }
 }
 
@@ -24,7 +24,7 @@ std::vector<api::EventId> Ledger::lingering(const Lineup& lineup) {
     const auto& [event, account] = entry;
     if (lineup[account.slot] == event) return false;
     if (account.open > 0) events.push_back(event);
-    return account.open == 0 && account.sold == 0;
+    return account.open == 0;
   });
   return events;
 }

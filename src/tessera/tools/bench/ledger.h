@@ -19,7 +19,7 @@ class Ledger {
     ++account.open;
   }
   void close(api::EventId event) { --accounts_[event].open; }
-  void add_sold(api::EventId event, int64_t places) { accounts_[event].sold += places; }
+  void add_sold(api::EventId event, int64_t places) { sold_[event] += places; }
 
   // Keeps a write whose outcome is unknown. It stays open until whoever takes it closes it.
   void park(const Request& request) { accounts_[request.event].parked.push_back(request); }
@@ -35,10 +35,10 @@ class Ledger {
   struct Account {
     uint32_t slot = 0;
     uint32_t open = 0;
-    int64_t sold = 0;
     std::vector<Request> parked;
   };
   absl::flat_hash_map<api::EventId, Account> accounts_;
+  absl::flat_hash_map<api::EventId, int64_t> sold_;  // Since the last take_sales.
 };
 
 }  // namespace tessera::bench

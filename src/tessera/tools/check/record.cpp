@@ -115,7 +115,12 @@ void Recorder::record(const Call& call) {
                                   : call.write;
 
   const uint64_t key = api::tenant_of(call.event);
-  Stream& stream = streams_[key];
+  const auto [entry, is_new] = streams_.try_emplace(key);
+  if (is_new) {
+    entry->second = std::make_unique<Stream>();
+    turns_.push_back(key);
+  }
+  Stream& stream = *entry->second;
   stream.last_call = ++calls_;
   Packer& packer = step ? stream.steps : stream.tries;
   const size_t size_before = packer.size();
@@ -147,16 +152,20 @@ void Recorder::hand_over(uint64_t key, Packer& packer) {
 
 // A few chunks at a time, since the load's timing must not notice.
 void Recorder::make_room() {
-  constexpr int kChunksAtOnce = 16;
+  constexpr size_t kChunksAtOnce = 16;
   // An event that had none of so many calls has most likely been replaced.
   constexpr uint64_t kIdleCalls = 500'000;
   const size_t mean_bytes = buffered_bytes_ / streams_.size();
-  int left = kChunksAtOnce;
-  for (auto next = streams_.begin(); next != streams_.end() && left > 0;) {
-    const auto open = next++;
-    auto& [key, stream] = *open;
+  for (size_t left = kChunksAtOnce, unseen = turns_.size(); left > 0 && unseen > 0; --unseen) {
+    const uint64_t key = turns_.front();
+    turns_.pop_front();
+    const auto open = streams_.find(key);
+    Stream& stream = *open->second;
     const bool idle = calls_ - stream.last_call > kIdleCalls;
-    if (!idle && stream.steps.size() + stream.tries.size() < mean_bytes) continue;
+    if (!idle && stream.steps.size() + stream.tries.size() < mean_bytes) {
+      turns_.push_back(key);
+      continue;
+    }
     hand_over(key, stream.steps);
     hand_over(key, stream.tries);
     streams_.erase(open);
@@ -166,10 +175,11 @@ void Recorder::make_room() {
 
 void Recorder::flush() {
   for (auto& [key, stream] : streams_) {
-    hand_over(key, stream.steps);
-    hand_over(key, stream.tries);
+    hand_over(key, stream->steps);
+    hand_over(key, stream->tries);
   }
   streams_.clear();
+  turns_.clear();
 }
 
 [[gnu::flatten]] void unpack_calls(ByteView chunk, std::vector<Recorded>& calls) {

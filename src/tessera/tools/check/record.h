@@ -106,7 +106,8 @@ class Recorder {
   void make_room();
 
   Spool& spool_;
-  absl::flat_hash_map<uint64_t, Stream> streams_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Stream>> streams_;
+  std::deque<uint64_t> turns_;  // Their keys, in the order in which make_room looks at them.
   size_t buffered_bytes_ = 0;
   uint64_t calls_ = 0;
 };
