@@ -66,7 +66,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Where the feed of orders keeps its records and its readers' places | [order-feed](order-feed.md) |
 | How a waiting list orders and offers, and how holds are frozen | [waiting-list](waiting-list.md) |
 | How an event is cancelled | [cancelling](cancelling.md) |
-| How to save the inventory | [inventory-checkpoints](inventory-checkpoints.md) |
+| How to save the inventory | [inventory-checkpoints](inventory-checkpoints.md), [many-events](many-events.md) |
 | How to keep every result | [stored-results](stored-results.md), [random-keys](random-keys.md) |
 | How to change an event that sells | [corrections](corrections.md) |
 | How to move an event that sells, and which | [moves](moves.md) |

@@ -37,3 +37,18 @@ The benchmark's own memory stayed at 2.0 GiB from the 14th minute on.
 - Memory peaks 0.9 GB higher than in the first run, probably in the rewrites. That was not traced.
 - 1.1% of calls were shed or unanswered. Half of those were away from any fault, and most of the rest followed four of the twelve power cuts. The other eight failed under a thousand calls each. The longest silence was 5.4 s, and a cut lasts 2.
 - The wait before a rewrite for erasure still begins again at each start, as [the manual](../docs/corrections.md) says.
+
+## The question for separate machines
+
+Does a group on five machines of its own, with 40 million buyers and 400 events, keep its memory and its p99 level for an hour at 250,000 random keys a second, under a fault every minute?
+One machine cannot say. Its disk holds five states only at a low rate, and other work shares its cores.
+
+The faults repeat every five minutes: the leader is killed, a replica is wiped, the leader is paused, four are killed, and two are killed. Replica 4 is only ever paused, so that a slow leak would show.
+An event is archived when half of it is sold, as in `scripts/bench-hour`. So about 50 million keys are live, and the run does not reach [the bound on their memory](random-keys.md#registers).
+That keeps the state the same size at any rate, so the machines set the rate and the disk does not. It is not the highest that they would carry without faults.
+
+The machines are virtual: five of 5 cores with 24 GB of free disk, and three of 7 cores for the load. A trial of one minute at 220,000 a second had a p99 of 27 ms in its median second. Replicas took 2.9 GiB, and 4.5 while one caught up.
+The bound stated beforehand is therefore 7 GiB for a replica, which leaves 2.5 for the orders, buyers and keys. The build is b007b98a with the changes that [many-events.md](many-events.md) ends with.
+
+What else grows in such an hour was read from the code. Orders (170 bytes), buyers (up to 96) and the fates of holds (2 bits) stay until their event is archived, and the seats bound the first two. An archived event keeps a record of a few hundred bytes.
+The benchmark's record grows on its disk, and by 64 bytes of memory for each chunk of 60 KiB.

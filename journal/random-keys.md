@@ -99,7 +99,7 @@ These are from `service_speed` on the same VM, at a load of 20 to 170, in µs of
 
 ## A bound on the memory
 
-None of this was built, and the figures are arithmetic. The index is only a cache of the bundles' lists, and replicas need not agree on it, so each option keeps format 6.
+These figures are arithmetic, from before anything was built. The index is only a cache of the bundles' lists, and replicas need not agree on it, so each option keeps format 6.
 An hour at 400,000 keys a second is 1.44 billion keys, which take about 6.5 GB now. One new key in 760 then costs a read.
 
 | Option | Memory for that hour | Price |
@@ -111,9 +111,32 @@ An hour at 400,000 keys a second is 1.44 billion keys, which take about 6.5 GB n
 The last is the only true bound. Its file would be no part of the state, so moves and snapshots would not carry it, and a start could rebuild it from the lists.
 Its reads are too many for the apply thread, so the read-ahead would have to run all the time once the filter is crowded. As "The floor" says, the cost of a key must grow if the memory does not.
 
+## Registers
+
+The last option was built, with three changes.
+
+- **The old index goes to the store, and not to a file.** The state machine has no files, and a start then loads the filters instead of indexing every key. Its tables are local: a move leaves them behind, and the target makes its own.
+- **Each event has its own registers, which are never merged.** Archiving then frees their filters at once. Merging would have rewritten 69 GB in that hour, and one filter over unmerged registers costs as many reads as a filter for each.
+- **All indexes leave together, in a round.** If only the largest left, idle events could fill the budget, and a hot one would then make a tiny register at every checkpoint.
+
+`service_speed 850000000 0 1`, with the state in memory, on three crowded cores, once:
+
+| Million keys | 0 to 200 | To 400 | To 600 | To 800 | To 830 |
+|---|---|---|---|---|---|
+| µs a request, on all threads | 0.59 | 0.73 | 0.82 | 1.32 | 7.4 to 7.8, from 810 on |
+| Resident at its end (MiB) | 1,571 | 2,367 | 2,905 | 3,947 | 4,077 |
+
+About 730 MiB of that is not for keys. The last column was a mistake of policy: the fourth register began with a filter of 512 MiB, and two older ones were halved to 5 bits a key to make room, though all four fit at 11.
+A new filter now starts no more generous than the others. Only a test with small bounds shows that; the long run was not repeated.
+
+Up to 800 million keys the bound saves little, since the heap keeps what the old index had. What it gives is that a replica gets slower instead of running out of memory, and that a start indexes 200 million keys at most.
+
+**A wrong guess:** that a register need not know whether its last bundle was whole, since a start could index that one again. An event that had one burst has only one bundle, so a start would have indexed everything. A test found it.
+
 ## Not done
 
-- Memory grows until an event is archived: 2.2 GB in an hour at 160,000 keys a second.
+- Filters are halved by their bits for a key, and not by their use, so an idle event keeps as much as a hot one.
+- A replica that restarts in the middle of a copy indexes all of the arriving event's keys, whatever the bound.
 - Results that are made during the copy still wait in memory, 4 million at most, and a copy that has passed that goes on to the end of its round before it fails.
   Later rounds could ship the newer bundles instead.
 - A retry that is older than the shelves holds up apply for one read, since 40 bits cannot prove that it is a retry.
