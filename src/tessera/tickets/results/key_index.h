@@ -61,7 +61,7 @@ class KeyIndex {
 
   // The entries whose lowest part_bits() bits are those of `part`. They are a few thousand.
   [[nodiscard]] std::vector<uint64_t> list(uint64_t part) const;
-  [[nodiscard]] uint8_t part_bits() const { return std::bit_width(shards_.size()) - 1; }
+  [[nodiscard]] uint8_t part_bits() const { return std::bit_width(shards_.size() / 2); }
 
   [[nodiscard]] uint64_t size() const { return size_; }
   [[nodiscard]] size_t bytes() const;
