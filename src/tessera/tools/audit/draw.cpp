@@ -36,7 +36,8 @@ void Draw::add(const api::ListEntry& entry) {
 std::vector<Draw::Lot> Draw::take_lots() {
   std::ranges::stable_sort(lots_, {}, [](const Lot& one) { return Place(one.lot, one.buyer); });
   // A buyer who has had an offer came twice.
-  lots_.erase(std::ranges::unique(lots_, {}, &Lot::buyer).begin(), lots_.end());
+  const auto same = [](const Lot& one, const Lot& other) { return one.buyer == other.buyer; };
+  lots_.erase(std::unique(lots_.begin(), lots_.end(), same), lots_.end());
   return std::move(lots_);
 }
 
