@@ -37,6 +37,22 @@ TEST_P(ShortGaps, AFullGroupKeepsToTheSetting) {
   EXPECT_LT(bodies_per_s(), 8500);
 }
 
+TEST_P(ShortGaps, LargeBodiesComeUpToFourTimesAsOften) {
+  setup.clients = 8;
+  setup.settings = {.copies = Copies::kMajority, .bodies_per_s = 500, .log_bytes = 256 * kMiB};
+  start();
+  wait(kPathsAreLearned);
+  world->clients().set_load({.calls_per_s = 8000,
+                             .least_payload_bytes = 4000,
+                             .most_payload_bytes = 4000,
+                             .gives_up = true,
+                             .most_open = 100'000});
+  wait(1s);
+  const double rate = bodies_per_s();
+  EXPECT_GT(rate, 1400);
+  EXPECT_LT(rate, 2100);
+}
+
 // With 25 us for each datagram the replicas can carry this load, but not in the smallest batches.
 class NearlyFull : public Scenario {};
 INSTANTIATE_TEST_SUITE_P(Seeds, NearlyFull, kScriptSeeds);

@@ -30,6 +30,17 @@ class SlowCheckpoints : public Failover {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowCheckpoints, script_seeds(2));
 
+// All logs begin to fill at once. Checkpoints that came together would slow every keeper together.
+TEST_P(SlowCheckpoints, TheFirstOfARushComeOneAfterAnother) {
+  sell_with_slow_checkpoints_on(0);
+  Duration last{};
+  for (const ReplicaId id : {4, 3, 2, 1, 0}) {
+    until("its checkpoint", [&] { return report(id).counters.checkpoints > 0; });
+    const Duration at = world->now() - began;
+    EXPECT_GT(at - std::exchange(last, at), 100ms) << "replica " << int{id};
+  }
+}
+
 TEST_P(SlowCheckpoints, OnEveryReplicaSlowTheSaleButNeitherStopItNorMoveTheLead) {
   sell_with_slow_checkpoints_on(5);
   wait(8s);
