@@ -23,11 +23,12 @@ constexpr size_t kReadsPerTurn = 4;
 // Empties a buffer that is full of the smallest datagrams, and still ends under a flood.
 constexpr size_t kReadsToDiscard = 8192;
 constexpr Duration kWarningGap = 10s;
-// A second thread reads once the work takes the first of these parts of a core, and until it takes
-// less than the second. With fewer cores, it would only take turns with the threads that it feeds.
-constexpr double kSharedAbove = 0.7;
-constexpr double kAloneBelow = 0.5;
+// In cores. A second thread reads once the replica's own is nearly full. Sharing costs a quarter of
+// a core and shortens no wait before then, so it ends when one thread could do the work of both.
+constexpr double kSharedAbove = 0.9;
+constexpr double kAloneBelow = 1.1;
 constexpr Duration kWeighingGap = 20ms;
+// With fewer, it would only take turns with the threads that it feeds.
 constexpr unsigned kLeastCoresToShare = 4;
 
 void ignore(const net::Arrival& /*from*/, std::span<uint8_t> /*datagram*/) {}
@@ -154,11 +155,9 @@ void Link::share_reading(Instant now) {
   const double cores =
       1.0 * (worked - std::exchange(had_worked_, worked)) / (now - std::exchange(weighed_, now));
   // An injected loss is of single datagrams, which a bundle would hide.
-  if (cores < kAloneBelow || !bound_ || !may_share_ || (faults_ && faults_->loses_arrivals())) {
-    reader_.stop();
-  } else if (cores > kSharedAbove) {
-    reader_.start();
-  }
+  const bool may = may_share_ && bound_ && !(faults_ && faults_->loses_arrivals());
+  const bool shares = reader_.fd() >= 0;
+  may && cores > (shares ? kAloneBelow : kSharedAbove) ? reader_.start() : reader_.stop();
 }
 
 void Link::warn_of(const net::Stranger& stranger) {
