@@ -36,7 +36,7 @@ A scratch build logged each long turn of a thread, with its processor time, page
 It had 1 or 2 ms of processor time, one fault, and **one voluntary switch.** So it slept in the kernel.
 
 A client opens a socket for a moment, to ask for a route's MTU. With 48 clients and five threads those were descriptors 63 to 65. The kernel's table has 64 places, and to double it in a process with threads it waits for an RCU grace period.
-Every thread that wants a descriptor waits too. With 39c81843's eight threads the table would have grown before the load began, which explains why that build's first second was better.
+Every thread that wants a descriptor waits too. With 39c81843's eight threads the table would have grown before the load began, which would explain why that build's first second was better.
 
 The program now grows the table before its first thread. That also serves a gateway, whose connections would double it eight times in a rush, and a replica, whose log opens a file for each segment.
 
@@ -46,7 +46,7 @@ The program now grows the table before its first thread. That also serves a gate
 | It has grown before | 47 | 1.5 |
 | With the shorter gaps too | 27 | 1.1 |
 
-**What is left** is the first 50 to 100 ms. Threads then get half of the time that their turns take, on a machine with 20 idle cores, so the kernel has put two on one core.
+**What is left** is the first 50 to 100 ms. Threads then get half of the time that their turns take, on a machine with idle cores, so the kernel has put two on one core.
 We suspect that it passes over a sleeping virtual processor, which the host has descheduled, but did not test that. All five replicas also keep every payload until the leader has seen the rate.
 The queue that this leaves ends the group's room, and for the next half second the gaps are at their longest, and calls wait 12 ms.
 
@@ -81,7 +81,7 @@ Fetching the next piece's place into the cache gave 3.70 µs against 3.87, and n
 
 ## Checkpoints
 
-With five groups the generator fell behind from the moment when all 25 replicas saved their first checkpoints, within 0.3 s of each other. Their periods differed by sixteenths, but a save takes a fifth of a period.
+With five groups the generator fell behind from the moment when the replicas saved their first checkpoints, a dozen or more within 0.4 s. Their periods differed by sixteenths, but a save takes a fifth of a period.
 The first checkpoints of a rush are now spread over two thirds of a period. That was not timed by itself, and the five groups are still void.
 
 ## What stands in the way
@@ -91,7 +91,7 @@ The first checkpoints of a rush are now spread over two thirds of a period. That
 - **600,000 on disk** writes 2.2 GB/s to that disk. The syncs then take 5 ms, and later seconds have a p99 of 15 to 24.
 - **A group's rate:** apply. **One show's:** the reader, and then the machine, since the benchmark takes 12 cores.
 - **Five groups** take 3.5 to 4 µs in each replica and 8 in the benchmark, so 1,200,000 a second fill 30 cores. Their generator is also uneven: 50 clients on 15 threads leave some with four, which cannot keep up on half a core. `--threads 17` or 25 was not tried.
-- **Processor time** has no large part left. The benchmark's own code takes 2.9 µs in functions of under 0.2 each, and the kernel 1.8.
+- **Processor time** has no large part left. In a profile of one show on Zen 5, the benchmark's own code takes 2.9 µs in functions of under 0.2 each, and the kernel 1.8.
 
 ## Not built
 
@@ -103,4 +103,4 @@ The first checkpoints of a rush are now spread over two thirds of a period. That
 
 - **That the first second was the first touch of memory, or too few threads in the generator.** The slow turns had a few page faults at most.
 - **That opening datagrams on another thread would halve the protocol's work.** Moving the bytes between cores cost most of what it saved.
-- **That a thread 73% busy has slack.** One of the generator's fell 60 ms behind in a quiet run. It now takes a thread for each 70,000 a second in place of 85,000, which costs about 0.5 µs a request.
+- **That a thread 73% busy has slack.** One of the generator's fell 60 ms behind in a quiet run. It now takes a thread for each 70,000 a second in place of 85,000, which costs 0.5 to 1 µs a request.

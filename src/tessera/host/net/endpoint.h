@@ -1,6 +1,5 @@
 #pragma once
 
-#include "tessera/base/prefetch.h"
 #include "tessera/compat/net/salting.h"
 #include "tessera/host/net/key_use.h"
 #include "tessera/host/net/loss.h"
@@ -108,8 +107,8 @@ class Endpoint {
   config::Keys keys_;
   KeyUse key_use_;
   Sealer sealer_;
-  alignas(kCacheLineBytes) Opener opener_;  // Another thread may be using it.
-  alignas(kCacheLineBytes) Sources sources_;
+  Opener opener_;  // Another thread may be using it.
+  Sources sources_;
   Salting salting_;
   Outbox outbox_;
   std::vector<Draft> drafts_;  // Of what the outbox has.

@@ -157,7 +157,7 @@ void Link::share_reading(Instant now) {
   // An injected loss is of single datagrams, which a bundle would hide.
   const bool may = may_share_ && bound_ && !(faults_ && faults_->loses_arrivals());
   const bool shares = reader_.fd() >= 0;
-  may && cores > (shares ? kAloneBelow : kSharedAbove) ? reader_.start() : reader_.stop();
+  may&& cores > (shares ? kAloneBelow : kSharedAbove) ? reader_.start() : reader_.stop();
 }
 
 void Link::warn_of(const net::Stranger& stranger) {
