@@ -80,7 +80,7 @@ It left the weak groups with a fifth of the load each. The new rule answered up 
 
 A stutter of whole groups, stopped for 80% and 90% of the time, made no unequal cluster: all five still answered their 60,000 a second.
 
-**An event with 10 million random keys,** at 160,000 a second, moved in 10.4 s between two groups of one, with logs in memory on those five cores. That run was not checked.
+**An event with 10 million random keys,** at 160,000 a second, moved in 10.4 s between two groups of one, with logs in memory on those five cores. Between two groups of three, with payloads of 16 bytes and the same cores, it took 18.6 s. Neither run was checked.
 Between two groups of five on one disk, beside 40,000 other calls a second, none of 14 million calls failed. But the move had not ended when the load did, at most 16 s later, and the script did not say why.
 **That was not traced.** The one disk, which took both groups' logs and five copies of the move, is a guess. `bench-moves` now waits for the move.
 
