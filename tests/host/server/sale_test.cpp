@@ -10,9 +10,13 @@ namespace fs = std::filesystem;
 
 // As if the copy's first try had been lost.
 TEST_F(Sale, ARetryRunsOnceThoughACopyOfItsClientHasTakenItsPlace) {
-  client::Request request{event_, api::HoldBest{.buyer = 1, .count = 1}};
-  web_.call(request);
-  const client::Reply original = web_.call(request);
+  client::Request request{event_};
+  client::Reply original;
+  // An event gets a strand after a few calls in quick succession.
+  for (api::BuyerId buyer = 100; buyer < 200 && original.id.counter == 0; ++buyer) {
+    request.command = api::HoldBest{.buyer = buyer, .count = 1};
+    original = web_.call(request);
+  }
   ASSERT_EQ(original.id.counter, 1);
   request.id = original.id;
   ++request.id->client.low;
