@@ -52,3 +52,11 @@ The bound stated beforehand is therefore 7 GiB for a replica, which leaves 2.5 f
 
 What else grows in such an hour was read from the code. Orders (170 bytes), buyers (up to 96) and the fates of holds (2 bits) stay until their event is archived, and the seats bound the first two. An archived event keeps a record of a few hundred bytes.
 The benchmark's record grows on its disk, and by 64 bytes of memory for each chunk of 60 KiB.
+
+### Its first minutes
+
+A replica loaded 5 GB of state in 3 to 5 s, but was ready only after 9 to 26 s. After four were killed, answers stopped for 5 s, slowed for 15, and stopped again for several seconds with no fault. One of the four fell so far behind that it needed a snapshot, and had 16 GB on its disk meanwhile.
+
+The likely cause is that a start leaves the shelves empty. The workload repeats 2,500 keys a second, up to 30 s old, and the apply thread waits for a read of each: 30,000 reads in a restarted replica, and 12,000 in six minutes in the one that ran on.
+The read-ahead then took half as much processor time as apply, since it hands every key to its threads, and not only those that the index knows. Neither was taken away to see whether the symptom goes.
+The mend to try is to read the newest bundles back onto the shelves in the background after a start, and to ask the index before waking a reader.
