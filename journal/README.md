@@ -46,11 +46,13 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 |---|---|
 | How many syncs a failover may take | [slow-disk-failover](slow-disk-failover.md), [crawling-disks](crawling-disks.md) |
 | How to know that a process has ended | [refusals](refusals.md) |
+| What a group costs when it has little to do | [idle-groups](idle-groups.md) |
 | How to fail over behind full queues | [full-queues](full-queues.md), [slow-link-margin](slow-link-margin.md), [busy-machines](busy-machines.md) |
 | What to do when the quorum needs a replica that lags | [lagging-quorum](lagging-quorum.md), [far-followers](far-followers.md) |
 | How a rebuild, a restart and a start cope with a large state | [catching-up-at-size](catching-up-at-size.md) |
 | Letting a replica log ahead of its state, and what bounds that | [hollow-replicas](hollow-replicas.md), [hollow-memory](hollow-memory.md) |
 | How a cluster is upgraded while it sells | [rolling-upgrades](rolling-upgrades.md) |
+| What format 5 may carry | [wire-before-the-switch](wire-before-the-switch.md) |
 
 ## The sale and its state
 
