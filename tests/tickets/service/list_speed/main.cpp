@@ -53,6 +53,7 @@ class OnSale {
   // Applies one entry, and notes its cost.
   void apply(const std::vector<Call>& calls, uint64_t after_ms = 1) {
     std::vector<Request> requests;
+    requests.reserve(calls.size());
     for (const Call& call : calls) requests.push_back(call.request());
     sinks_.resize(std::max(sinks_.size(), calls.size()));
     const double began_s = thread_s();
