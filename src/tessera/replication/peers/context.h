@@ -32,14 +32,13 @@ struct Context {
   // Written by consensus alone.
   Term term{};
   ReplicaId leader = kNoReplica;
-  // The newest in the log, committed or not.
   // The rules in force: those of the newest entry in the log. It falls again only if a switch that
   // was never committed is truncated.
   uint8_t format = kLogFormat;
   Index commit{};
   // The part of the commit that a majority holds whole: in state and log, with no hole between.
   Index solid{};
-  Membership membership;
+  Membership membership;  // The newest in the log, committed or not.
   Run run;
   uint16_t sale_key = 0;  // These two are as in wire::Status.
   uint16_t second_sale_key = 0;
@@ -51,11 +50,11 @@ struct Context {
   // Another replica has committed a different entry at this index. Whoever notices writes it.
   std::optional<Index> split;
   std::optional<UnixMs> unmarked_gap_from;  // See Machine::needs_gap_unmarked.
-  bool catching_up = false;                 // Written by transfers alone.
-  bool hollow = false;  // Its log starts past its state. Written by the applier alone.
   // These two are as the service last said. Written by the applier alone.
   std::optional<UnixMs> awaits_time;
   bool wants_steps = false;
+  bool catching_up = false;  // Written by transfers alone.
+  bool hollow = false;       // Its log starts past its state. Written by the applier alone.
   // Its log waits for a disk that keeps writing, and that it has no cause to think slower than the
   // others. Written by the applier alone.
   bool at_disks_pace = false;
@@ -66,9 +65,9 @@ struct Context {
   // These two are written by the roster alone, and explained at Roster::tutor.
   ReplicaId guests_place = kNoReplica;
   bool tutored = false;
-  PullWindow pulls;
   Activity activity = Activity::kBusy;  // Written by the status sender alone.
   Instant busy_until = now;             // Whoever needs the group awake raises it.
+  PullWindow pulls;
 
   [[nodiscard]] ReplicaId size() const { return static_cast<ReplicaId>(membership.size()); }
   // The roster's slot after those of the places. slots() counts it while it is in use.
