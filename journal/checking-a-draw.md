@@ -57,3 +57,23 @@ The model takes a new order's number from the answer if a group has had such a l
 number is one that the clock gave between the event's last order and now. That was not enough for
 the test of that recovery: holds also stand still until the settlement, and no group lists that
 time. The benchmark reads it from the feeds, as it does for format 3.
+
+## Measured
+
+One group on an otherwise idle machine of 32 cores whose host was busy, at 3eb8aac3, with payloads of 1,000 bytes, datagrams of 1,472 and 48 clients. Three runs each, in turn.
+
+| Load | Result |
+|---|---|
+| `onsale.toml` with 80 events, offered 1,100,000 a second for 4 s | 680,000, 654,000 and 658,000 answers a second |
+| `crowded-list.toml`, offered the same for 5 s | 595,000, 667,000 and 706,000 joins a second, which is 87%, 102% and 107% |
+| `crowded-list.toml` at 600,000 a second, opening at 8.8 s | All 5 million joined, at a p99 of 56 to 74 ms. The longest silence at the opening was 6, 6 and 11 ms |
+
+The rest ran on three shared cores, once each.
+
+| Load | Result |
+|---|---|
+| `drawn-onsale.toml` under `chaos`, with 40 faults, 4 moves and payments stopped for 9 s | Passed. Bots had 6.98% of the entries and 7.09% of the seats. All 2,999 holds that were frozen at the end were live. Outside the freeze, 14 buyers came too late. The generator fell behind |
+| A fifth of it under `chaos`, through two gateways | Passed, with 6.98% and 6.85% |
+| A small sale with payments stopped for three lives of a hold, frozen | No buyer found a hold expired |
+| Another with `holds = "ageing"` | 719 did |
+| 5 million joins by 5 million buyers and then the opening, and as many by 1,000 buyers | Peaks of 923 and 610 MiB, or 66 bytes an entry. That includes the sale and a longer backlog, so it is an upper estimate |
