@@ -11,7 +11,7 @@ namespace tessera::api {
 // Buyers who have ever joined one list. Those who have left count too, since they can still ask.
 constexpr uint32_t kMaxListEntries = 10'000'000;
 // A list has one round in each millisecond of log time, which takes at most this many entries. That
-// is more than any checkout can serve, and about 1% of the group's apply thread.
+// is more than any checkout can serve, and about 2% of the group's apply thread.
 constexpr uint32_t kEntriesPerRound = 10;
 
 // Either the best seats, or standing places. The other part is all zero.
