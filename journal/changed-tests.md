@@ -494,3 +494,26 @@ Another reader (a model), who wrote none of these changes, went over them.
 
 Nobody else has read these: the gateway's metrics now count ten stages, the search for `elsewhere_stored` begins at seed 44, and ASan leaves out recovery's seeds 41 to 100.
 `a_silent_group_leaves_room` now waits for the line of each batch's last hold, since an item that needs no group is answered before the holds start. Its assertions are the same.
+
+## After a5724fcb: waiting lists, tails, rest and capacities
+
+A second reader (a model), who wrote none of these changes, read the diff of `tests/` and `.ci/run` up to 6a0319a4, and ran nothing.
+No fault test lost a fault, a limit or a seed.
+
+| Test | Verdict |
+|---|---|
+| The checker, in runs that begin before format 6 | **A little weaker.** It takes either format's `sold_out` and `Extend` for the whole run, so it would miss the new answer before the switch. It had to change, but could go by each entry's format. `MayReturn` pins format 5's `sold_out` |
+| `clients/installed.py` | **A little weaker.** The environment now sees the system's packages, for `h11`. An import that the wheel does not declare would go unseen |
+| `MovingDemand`'s model | Same seeds and limits, and two expected failures must now pass. **Its load is easier:** a full group takes 4/54 of its bytes from a mover, not 1/50. That follows `Mover::kWindows`, but as a literal, so these two would pass without the product's change |
+| `Balancing.TroubleThatMostGroupsShare...` | Rightly turned round, with the same faults: it demanded that four groups shed beside one with room. The old limit stays for trouble that all five share |
+| `Firewalls.RecoverBringsBack...`, `Leaps` | Stricter. No wrong answer is excused any more, which mends the weakness noted above |
+| `World::settle`, `Backups::restore`, the inventory's model | Stricter. `settle` could end between two batches of retries, and has the same time limit |
+| `AnEventThatIsUsedAgain...` | As strict. The newest counters are now bits, so it needs twice the gaps to reach a forgotten one |
+| `KeyIndex.IsExpectedToFailToLevelOff` | Rightly dropped. `SmallBounds.MemoryLevelsOff...` asserts the bound and the retries, across a restart |
+| `AClientsPagesAreWrittenInKeyOrder` | Keeps its five pages for format 5, and adds format 6 |
+| `MadeUpIds`, `Sale.ARetryRunsOnce...` | They first make the event busy, as a strand now needs. The assertions are the same |
+| `Agreement` | Demands all that it did, and `SoldOut`. The new exception for flipped bits covers only answers about lists |
+| `Seeds`, `LossSeeds` | Split, with the same seeds. Rest and tails shift their timing, so a seed that once failed may no longer tell its story |
+| `Meter`, `BacklogTest`, `Movers`, the gateway's harness and browser, the fixture of results | They follow the code, with the same assertions |
+
+ASan leaves out the new `UnequalGroups` scripts, and no older test.
