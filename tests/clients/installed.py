@@ -15,6 +15,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import h11
+
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("TESSERA_BIN", ROOT / "build/bin")).resolve().parent
 KINDS = "node", "threads", "asyncio"
@@ -42,8 +44,11 @@ def shop() -> Path:
 
     (folder / "package.json").write_text("{}")
     run(folder, *npm, "install", *folder.glob("*.tgz"))
-    # There may be no package index, so the library h11 is the system's.
-    run(folder, sys.executable, "-m", "venv", "--without-pip", "--system-site-packages", "venv")
+    run(folder, sys.executable, "-m", "venv", "--without-pip", "venv")
+    # There may be no package index, so the client's one dependency is lent by the system.
+    packages = next(folder.glob("venv/lib/*/site-packages"))
+    for part in Path(h11.__file__).parents[1].glob("h11*"):
+        (packages / part.name).symlink_to(part)
     run(folder, *pip, "--python", "venv", "install", "--no-index", *folder.glob("*.whl"))
     for programs in ROOT / "tests/clients/programs", ROOT / "examples":
         shutil.copytree(programs, folder, dirs_exist_ok=True)

@@ -181,10 +181,14 @@ class WaitingList(ClusterTest):
         self.assertEqual(second["buyer"], line[1])
         self.assertEqual(self.command("waiting-list", "show", "gala")[0]["waiting"], 3)
         self.assertEqual(len(self.command("waiting-list", "export", "gala")), 6)
-        drawn = self.command("waiting-list", "draw", "gala", "--commitment", commitment)
+        drawn = self.command("waiting-list", "draw", "gala", "--commitment", commitment.upper())
         self.assertEqual([lot["buyer"] for lot in drawn], in_drawn_order(secret, range(6)))
         [doubt] = self.command("waiting-list", "draw", "gala", "--commitment", "0" * 64, code=2)
         self.assertEqual(doubt["code"], "unfair")
+        [slip] = self.command("waiting-list", "draw", "gala", "--commitment", "00", code=2)
+        self.assertEqual(slip["code"], "invalid")
+        [again] = self.command(*create, "--max-offers", 1)
+        self.assertEqual(again["waiting_list"].get("max_offers", 0), 0)
 
 
 if __name__ == "__main__":

@@ -251,6 +251,50 @@ TEST_F(ListTest, AStandbyOffersNothingAndARestoreKnowsLostCursors) {
   EXPECT_EQ(info().cursor, again.hold_number);
 }
 
+// An entry that does not fit blocks nobody, so single seats are anybody's.
+TEST_F(ListTest, KnownIssue101ABotIsExpectedToKeepAPairByTakingItsSeatsInTurn) {
+  create(one_row(2));
+  get<ListInfo>(SetList{});
+  std::array holds{hold(666, {0, 1}).hold, hold(666, {1, 1}).hold};
+  join(1, 2);
+  for (SeatNumber turn = 0; turn < 10; ++turn) {
+    ASSERT_EQ(status(Release{holds.at(turn % 2)}), Status::kOk);
+    wait(300);
+    holds.at(turn % 2) = hold(666, {turn % 2, 1}).hold;
+  }
+  EXPECT_EQ(entry(1).state, EntryState::kWaiting);
+}
+
+TEST_F(ListTest, KnownIssue102ARestoreIsExpectedToReopenADrawWhoseSecretIsKnown) {
+  group().raise_format(format);
+  open_list(one_row(1));
+  checkpoint();
+  get<Amended>(Amend{.opens_at = now()});
+  wait(1);
+  const DrawBytes known = info().secret.value();
+  crash();
+  group().note_restore(now(), kEvent);
+  EXPECT_EQ(info().commitment, commitment_to(known));
+  EXPECT_TRUE(join(666).in_draw);
+}
+
+TEST_F(ListTest, KnownIssue103ListsThatOpenTogetherAreExpectedToAddUpTheirRounds) {
+  constexpr uint32_t kLists = 100;
+  Manifest manifest = one_row(kEntriesPerRound);
+  manifest.terms.opens_at = kStart + 1000;
+  for (uint32_t number = 1; number <= kLists; ++number) {
+    create(manifest, event_id(number, 0));
+    get<ListInfo>(SetList{}, event_id(number, 0));
+    for (BuyerId buyer = 0; buyer < kEntriesPerRound; ++buyer)
+      get<ListEntry>(JoinList{buyer, {{1}}}, event_id(number, 0));
+  }
+  wait(1000);
+  uint64_t made = 0;
+  for (uint32_t number = 1; number <= kLists; ++number)
+    made += get<ListInfo>(ReadList{}, event_id(number, 0)).offers;
+  EXPECT_EQ(made, kLists * kEntriesPerRound);
+}
+
 TEST_F(ListTest, ReplicasThatDifferOnlyInTheirListsFindOut) {
   open_list(one_row(1));
   const Checksum before = seats().digest_of_seats();

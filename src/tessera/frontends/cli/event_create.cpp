@@ -213,8 +213,13 @@ std::string name_of(const CreateFlags& flags) {
 
 // Nobody can be in line yet, so no buyer is passed over in the moment that the event has no list.
 json::Object add_list(SaleSession& session, api::EventId event, const CreateFlags& flags) {
-  client::Reply reply = session.client().call(
-      {.event = event, .command = api::SetList{flags.max_offers}, .timeout = session.timeout()});
+  const auto call = [&](api::Command command) {
+    return session.client().call(
+        {.event = event, .command = std::move(command), .timeout = session.timeout()});
+  };
+  // A repeat leaves the list as it is, since its cap may have been changed meanwhile.
+  client::Reply reply = call(api::ReadList{});
+  if (reply.is(api::Status::kNoWaitingList)) reply = call(api::SetList{flags.max_offers});
   if (reply.outcome != client::Outcome::kDone) {
     reply.detail =
         "the event exists, but may lack its list, so repeat the command. " + reply.detail;

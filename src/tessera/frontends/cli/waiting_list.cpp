@@ -1,8 +1,10 @@
 // `tessera waiting-list`: joining, offers, the operator's settings, and the audit of the draw.
 #include "tessera/tickets/json/waiting_list.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "tessera/frontends/cli/commands.h"
@@ -102,14 +104,24 @@ void print_lots(const std::vector<audit::Draw::Lot>& lots, bool as_json) {
   write_output(text);
 }
 
+// A slip in typing it must not pass for an unfair draw.
+std::optional<std::string> commitment_of(const ListFlags& flags) {
+  if (!flags.commitment) return std::nullopt;
+  if (flags.commitment->size() != 2 * sizeof(api::DrawBytes) ||
+      !std::ranges::all_of(*flags.commitment, absl::ascii_isxdigit))
+    throw json::Error("the commitment must be 64 hexadecimal digits");
+  return absl::AsciiStrToLower(*flags.commitment);
+}
+
 void repeat_draw(SaleSession& session, const ListFlags& flags) {
+  const std::optional<std::string> published = commitment_of(flags);
   const auto list = session.call(api::ReadList{}).as<api::ListInfo>();
   if (!list.secret) session.refuse(api::Status::kNotOpen, "the draw is at the opening");
   const auto fail = [&](const std::string& detail) {
     session.fail(false, "unfair", "The list does not follow its draw", {{"detail", detail}});
   };
   const std::string commitment = api::hex_of(api::commitment_to(*list.secret));
-  if (commitment != flags.commitment.value_or(api::hex_of(list.commitment)))
+  if (commitment != published.value_or(api::hex_of(list.commitment)))
     fail("the secret's SHA-256 is " + commitment + ", which is not the commitment");
 
   audit::Draw draw(*list.secret);
