@@ -22,6 +22,7 @@ T = TypeVar("T")
 PAYMENT_MS = 120_000  # About the longest that a buyer takes to pay.
 # No retry can settle these, so a person must look at the event's export.
 UNSETTLED = "event_archived", "name_reused"
+PASSING = "overloaded", "no_answer", "timed_out", "unreachable"  # Waiting may mend these.
 
 
 def say(text: str) -> None:
@@ -35,7 +36,7 @@ class Payments:
     """
 
     def authorize(self, hold: str, buyer: str, amount: int) -> bool:
-        """Sets the money aside on the buyer's card, and takes none."""
+        """Sets the money aside on the card, and takes none. Raises OSError in an outage."""
         return not buyer.endswith("0")
 
     def capture(self, hold: str, amount: int) -> None:
@@ -52,7 +53,7 @@ def settled(call: Callable[[], T]) -> T:
             return call()
         except tessera.TesseraError as error:
             if error.code in UNSETTLED or (error.outcome == "not_done"
-                                           and error.code != "overloaded"):
+                                           and error.code not in PASSING):
                 raise
             time.sleep(1)
 
@@ -67,14 +68,25 @@ def join(tickets: tessera.Client, event: str, buyer: str) -> None:
         say(f"buyer {buyer} cannot join: {refusal.code}")
 
 
+def authorize(tickets: tessera.Client, payments: Payments, event: str,
+              offer: tessera.api.Offer) -> bool:
+    """Tries for as long as the hold lives, so a frozen one outlasts the provider's outage."""
+    hold = offer["hold"]
+    while True:
+        key = tessera.new_key()
+        settled(lambda: tickets.extend_hold(event, hold, for_ms=PAYMENT_MS, key=key))
+        with suppress(OSError):
+            return payments.authorize(hold, offer["buyer"], offer["total"])
+        time.sleep(1)
+
+
 def check_out(tickets: tessera.Client, payments: Payments, event: str,
               offer: tessera.api.Offer) -> str:
     """Money moves only after the purchase, so nobody pays for a hold that has ended."""
-    hold, key = offer["hold"], tessera.new_key()
+    hold = offer["hold"]
     if offer["state"] == "offered":
         with suppress(tessera.NotDone):  # It has ended or been bought, and the purchase says which.
-            settled(lambda: tickets.extend_hold(event, hold, for_ms=PAYMENT_MS, key=key))
-            if not payments.authorize(hold, offer["buyer"], offer["total"]):
+            if not authorize(tickets, payments, event, offer):
                 # The next in line gets the seats now, and not when the hold expires.
                 settled(lambda: tickets.release_hold(event, hold, all=True, key=f"release-{hold}"))
     try:
@@ -104,8 +116,15 @@ def main(name: str) -> None:
     with ThreadPoolExecutor(64) as checkouts:
         # From the first offer, so that a restart finishes every payment that it cut short. To skip
         # those that are done, save the cursor below which all are, and give it as `after`.
-        for offer in tickets.follow_offers(event):
-            checkouts.submit(serve, offer)
+        cursor = "0"
+
+        def follow() -> None:
+            nonlocal cursor
+            for offer in tickets.follow_offers(event, after=cursor):
+                checkouts.submit(serve, offer)
+                cursor = offer["cursor"]
+
+        settled(follow)
 
 
 if __name__ == "__main__":

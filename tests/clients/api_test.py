@@ -182,6 +182,22 @@ class Api(ClusterTest):
                    hold)
         self.assertEqual(said, f"charged nothing for {hold}\n")
 
+    def test_the_example_checkout_outlasts_an_outage_of_the_payments(self) -> None:
+        event = self.create().split("/")[-1]
+        hold = self.client("threads").createHold(event, buyer=1, seats=seats(1))["hold"]
+        program = """if True:
+            import sys, shop, tessera
+            url, token, event, hold = sys.argv[1:]
+            class Down(shop.Payments):
+                def authorize(self, hold, buyer, amount):
+                    self.authorize = super().authorize
+                    raise ConnectionError
+            offer = {"hold": hold, "state": "offered", "buyer": "1", "total": 5000}
+            shop.check_out(tessera.Client(url, token), Down(), event, offer)"""
+        said = run(shop(), "venv/bin/python", "-c", program, self.sale.url, self.sale.token, event,
+                   hold)
+        self.assertEqual(said, f"charged 5000 for {hold}\n")
+
     @for_each_kind
     def test_a_tour(self, kind: str) -> None:
         client, tour = self.client(kind), f"{kind} on tour"
