@@ -12,6 +12,11 @@ TEST(ListSeeds, PassAmidMovesBackupsAndTheSwitch) {
     EXPECT_EQ(run_list_seed(seed).violation, std::nullopt) << seed;
 }
 
+TEST(ListSeeds, ThoseThatOnceFailedPass) {
+  for (const uint64_t seed : {7468, 16715})
+    EXPECT_EQ(run_list_seed(seed).violation, std::nullopt) << seed;
+}
+
 class PlantedListBug : public testing::TestWithParam<const char*> {};
 
 TEST_P(PlantedListBug, IsCaught) {

@@ -272,5 +272,17 @@ TEST_F(ResultsTest, AKeyThatWasDroppedDoesNotComeBackFromTheFrozenPeriod) {
   EXPECT_TRUE(same(send(2, 1, 0), first));
 }
 
+TEST_F(ResultsTest, AMoveTakesATailThatACheckpointUnderWayHasOnlyFolded) {
+  limits_.bundles_alone = 0;
+  restart();
+  results_of(1).let_keys_wait();
+  const Answer first = send(1, 5, 0);
+  age();
+  results_of(1).fold_keys();
+  start_checkpoint();
+  copy_event(1, 2);
+  EXPECT_TRUE(same(send(2, 5, 0), first));
+}
+
 }  // namespace
 }  // namespace tessera::results

@@ -3,8 +3,20 @@
 #include <algorithm>
 
 #include "tessera/tickets/results/saved.h"
+#include "tessera/tickets/results/tables.h"
 
 namespace tessera::results {
+namespace {
+
+// Folding a tail changes no digest, since its keys entered that when they came.
+bool lacks_bundle(const state::View& view, uint64_t event, const Period& period) {
+  return std::ranges::any_of(period.bundles(), [&](const Period::Bundle& bundle) {
+    return bundle.event == event && !bundle.is_void && bundle.number != Period::kAsRows &&
+           !view.get(state::Key::of_event(event, kBundleSizes).add(bundle.number));
+  });
+}
+
+}  // namespace
 
 Streak streak_of(const RequestId& id, const Outcome& outcome) {
   PageWriter page;
@@ -21,7 +33,8 @@ void Trail::borrow_frozen(uint64_t event, std::shared_ptr<const Period> frozen, 
                           std::shared_ptr<const state::View> view) {
   lenders_.push_back(frozen);
   list_frozen_ = [event, frozen = std::move(frozen), digest, view = std::move(view)](auto& into) {
-    if (load_digest(*view) != digest) frozen->list(event, into);
+    if (load_digest(*view) != digest || lacks_bundle(*view, event, *frozen))
+      frozen->list(event, into);
   };
 }
 
