@@ -60,3 +60,29 @@ A replica loaded 5 GB of state in 3 to 5 s, but was ready only after 9 to 26 s. 
 The likely cause is that a start leaves the shelves empty. The workload repeats 2,500 keys a second, up to 30 s old, and the apply thread waits for a read of each: 30,000 reads in a restarted replica, and 12,000 in six minutes in the one that ran on.
 The read-ahead then took half as much processor time as apply, since it hands every key to its threads, and not only those that the index knows. Neither was taken away to see whether the symptom goes.
 The mend to try is to read the newest bundles back onto the shelves in the background after a start, and to ask the index before waking a reader.
+
+### Two attempts, and neither lasted the hour
+
+**No answer of either was checked,** since the check comes at the end.
+
+The first was stopped after 11 minutes. With 400 events the state reached 12 GB, and a replica that fetched a snapshot beside its old state filled its disk.
+
+The second had 120 events at 200,000 a second, on the same machines and build. It was stopped after 44 minutes, with a fault in each.
+
+| Minutes | 1 to 10 | 11 to 20 | 21 to 30 | 31 to 40 | 41 to 44 |
+|---|---|---|---|---|---|
+| Thousands of answers a second, by minute | 180 to 200 | 160 to 199 | 147 to 197 | 32 to 173 | 15 to 72 |
+| The mean wait of each minute's median second, in ms | 11 to 19 | 12 to 91 | 14 to 59 | 46 to 233 | 94 and more |
+| The most memory of a replica, in GiB | 4.7 | 5.1 | 5.9 | 6.5 | 6.8 |
+| The fullest disk, in GiB of 24 | 5.8 | 6.1 | 12.5 | 21.8 | Full |
+
+For 17 minutes it was level, and lost answers mainly in the minutes in which four replicas were killed. Then it went downhill:
+
+1. The waits rose from minute 18, before the state grew. We did not find why. The hosts withheld 9 to 17% of the replicas' processors over the whole time, and we have no figure by minute.
+2. Restarted replicas took 2 to 64 s to become ready, and one 260 s. Replica 3 was not ready again from minute 24 on, so the next fault always found one replica down.
+3. From minute 31 the benchmark's archiving fell behind. It reads an event's orders back first, and an overloaded group presumably shed those reads. The group ended with 505 events in place of 120, and 12 GB of state in place of 4.
+4. Wiped replicas did not finish a snapshot of that size in the five minutes before the next kill, which makes them begin again.
+5. Replica 1 was then needed for the majority while it fetched a snapshot. Its log grew to 15 GB beside 7.5 of state, its disk filled, and it stopped each time that it was started. The schedule had wiped two others, so the group was down.
+
+What to mend first, for the next attempt: a restarted replica's slow apply (above), a snapshot that survives a restart, and a replica that puts its old state away when only that makes room.
+The schedule should also wait with a wipe until the last wiped replica is back, as an operator would.
