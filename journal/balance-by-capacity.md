@@ -88,3 +88,17 @@ Between two groups of five on one disk, beside 40,000 other calls a second, none
 
 - **That the simulator could be scaled down freely.** With 600 small requests a second, the least window is a queue of seconds, and no call is shed for as long. Its calls now have 2 KiB each.
 - **That a group's slowdown shows at once.** Calls first wait in the clients, uncounted, so for a second or two the group looks idle, and can be sent an event or two.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *The balancer.* Group 0's leader moves events so that each group is offered the same part of its **capacity**, and logs each move. A
+  group's capacity is what it serves while it sheds, or what its busiest thread could serve once that is 80% busy. `status` shows it. A
+  group that has never been so full counts as being like the others, or a quarter above what one such group has carried.
+- *The balancer (it acts when; for).* 3% of the cluster's capacity is unused while calls are shed: 2 s.
+- *The balancer.* While every group sheds it waits 4 s longer, since a move then sells nothing more. It also evens out a smaller excess
+  once, and looks past stalls.
+- *The balancer.* An event that has moved stays put for at least 10 s, and does not go back for 30 s.
+- *Limits.* Balance comes only as fast as events are copied, and a full group takes a copy as fast as four of its clients may send. A group
+  that has recovered shows that once the others shed. Otherwise its low capacity fades after 5 minutes, and is forgotten after 20.

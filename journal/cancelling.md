@@ -56,3 +56,12 @@ Each package still gets a record and a full note in its series, where more edits
 
 In three runs in turn, a request of `sale/onsale` took 568, 602 and 643 ns before, and 567, 560 and 672 ns after. A single refund, which gains one check, took 530 to 1,040 ns before and 480 to 1,150 ns after.
 The medians of those 15 timings were 880 and 950 ns, and the noise is too large to tell whether that is a cost.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Operators' commands (command; refusals).* `CancelEvent`: `invalid` for a series. It releases packages, then other holds, and then refunds
+  orders, each oldest first.
+- *Cancelling an event.* New holds, `pause` and `resume` then get `cancelled`. The event's feed shows `paused`, followed by each release and
+  refund. The orders stay until you archive the event.

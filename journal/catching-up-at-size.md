@@ -116,3 +116,19 @@ while the load added 0.45 to the state. The replica that returned last had 8 MB 
 
 Chunks grew only once a whole round had been outrun. They now also double each second in which the fetch gains less than twice what the state grows, as they do for entries.
 We did not double them whenever the log has passed the snapshot. That is true of every rebuild at the peak, and would lengthen the queue in front of the sale's bodies for nothing.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Catching up.* If the log moves past that snapshot meanwhile, further rounds fetch what has changed, as long as each is under half of the
+  last.
+- *Catching up.* The spacing of a chunk's pieces gives the link's speed. Under 8 Mbit/s a snapshot keeps to a queue of 75 ms, so that
+  statuses still get through. Replicas' files differ, so a snapshot from another source would start from nothing. The receiver therefore
+  waits for a stalled source, for half as long as the snapshot has taken, unless the quorum needs it. If the source has led meanwhile, or
+  the term has changed, it waits only 1 s.
+- *Spilled entries.* It gives the spill up in these cases, and the peer then takes a snapshot: The spill fails, outgrows the free space or
+  passes 2 million entries. It must never stop the replica that keeps it. The peer is still away, and the spill is twice the state's size or
+  the state is under 64 MiB. A snapshot is then quicker. The peer has been away for 15 minutes.
+- *The cluster file and its settings (setting; default; meaning).* `receive_slots`, `transfer_chunk_bytes`: 8, 256 KiB: How many chunks it
+  then fetches at once, and their size, which grows up to 4 MiB if it loses ground.

@@ -88,3 +88,21 @@ With the rate and the venues both cut to a fortieth, and 400 events, for three m
 The real run above was a quarter of one group's load, on one replica, at 0.5. The replica's directory stayed
 between 460 and 840 MB from the first minute on, with a log of 256 MB. So archiving does give the
 room back, and the full rate should need under 2.5 GB beside the log.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *The checker.* It is the same flaw if a client or a gateway calls a try not done by itself, when an earlier try was sent and the ID has a
+  result.
+- *The checker.* It repeats a waiting list's draw and works out every offer. From answers it takes only the secret and the holds' IDs.
+- *Long runs.* After the load, its machines divide the events among them. Each keeps up to 1 GiB of the record in memory, and the rest in
+  `--dir`. A longer run needs more memory only for holds, orders and entries.
+- *Limits.* The record must have every write to its events, and unknown outcomes must be settled before an event is archived. It must end
+  with reads of each list and of all its offers. Answers do not show every **standstill**, which is a time that aged no hold, so the
+  benchmark asks the groups for them. Those before format 4, and after an accepted loss, come from the events' feeds. If a group began the
+  run before format 6, an event without a list may answer by either format's rules. After an accepted loss it follows the leap of orders'
+  numbers only.
+- *Limits.* It accepts that a name is taken or a series full, since earlier events may cause that.
+- *Limits.* One thread replays each event, or a series with all its dates. The benchmark records only IDs that it may send again. Every
+  other call counts as its own request.

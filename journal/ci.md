@@ -103,3 +103,24 @@ The builds go through ccache. Neither shortens a cold run.
 
 Under ASan, `LossSeeds.TheFixedSetPasses` and `Seeds.SomePassWithSlowSnapshots` each take over 450 s of processor time, and twice that in wall time at idle priority.
 The guards against a runaway are therefore 1,500 s of processor time and 3,000 s of wall time. Splitting those tests would shorten the run, since the tests that need the whole machine wait for them.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Tests and CI (rig; how).* C++: `LocalCluster::await_exit`, or `Child::wait`. Scenarios: The process's `wait` or `may_exit`. An end by a
+  signal needs `may_exit(SIGNAL)`. The gateway's scripts: Remove the process's file in the cluster's `run/`.
+- *Tests and CI.* A scenario marked `@known_issue` is expected to break its promise. If it does not, it says so and passes, since its bug
+  may depend on timing.
+- *Tests and CI.* The lint remembers in `~/.cache/tessera/tidy` what has passed, and checks only what has changed since. CI compiles through
+  ccache.
+- *Tests and CI.* The lint and the simulator run alongside at idle priority. The sanitizer stages leave out the slowest tests, and a report
+  from any process fails the stage. Of the scenarios, ASan runs only those that `.ci/run` names, because many limit, trace or preload their
+  processes.
+- *Promises and their tests.* `service.Format5` shows that a sale in format 5 gives that release's answers and stores its bytes, and
+  `PreviousWire` that it sends only its fields. `scenarios.keys` rotates every key under load, and `scenarios.following` restores a
+  following backup. The `clients.` tests install the TypeScript and Python clients, and kill gateways under them. `clients.warehouse_test`
+  copies the feed of orders into PostgreSQL under kills, moves and a restore. `sim.OneLoss` drops one datagram of each kind in turn.
+  `Refusals` kills leaders, `Rest` strikes idle groups, `Stutters` keeps stopping replicas, and `UnequalGroups` overloads groups of
+  different capacities. The simulator also runs the real code of `replace`, `recover` and the settlement after a loss: see `Replacements`,
+  `Recover`, `RecoverySeeds` and `LossSeeds`.

@@ -43,3 +43,24 @@ The caches of results and payloads do not yet follow the limit.
 
 No Docker engine ran on our machine, and `crun` refused its control groups. So `scenarios.pods` runs the manifests' commands, volumes and probes in namespaces, and `found` against a fake `kubectl`.
 The image was never built. Scheduling, the disruption budget, user 700 and the `chown` of the proofs' folder are untested, and the limits come from a mock of `/sys/fs/cgroup`.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Marks and proofs.* Without `--marks` a new replica takes the first lasting, writable folder among `$XDG_STATE_HOME/tessera/marks`,
+  `/var/lib/tessera-marks`, `~/.local/state/tessera/marks` and `/var/tmp/tessera-marks-UID`, preferably off the data's volume. Failing
+  those, it uses `marks` beside its data, or `own-marks` within it if the data directory is a container's only volume. It logs its choice.
+  Exempt that folder from any cleaning.
+- *Marks and proofs.* So make a folder in the host's `/dev/shm` that only the replica's user can write, and mount it at that path. Otherwise
+  the replica warns, unless another program that runs in the container hides that from it.
+- *Limits on memory and processors.* Tessera reads the limits of its container or service. It warms at most a quarter of the memory limit,
+  and below 3 GiB it warms only once, at the start. Unless you set them, a replica's `pool_bytes` and `retained_bytes` each take at most a
+  sixteenth. A CPU quota counts as that many cores, rounded up, when it chooses how many threads to run.
+- *Containers.* **The image has never been built, and neither Docker nor Kubernetes has run any of this.** The tests run `found` and the
+  manifests' commands, variables, volumes and probes in Linux namespaces. They do not cover scheduling, disruption budgets, users, limits,
+  the init container or a real `/dev/vmclock0`.
+- *Kubernetes.* `found` stores the cluster file and the keys, and starts each new group and three gateways. Group 1's names have `g1`, and
+  so on. Repeat it whenever the cluster file changes.
+- *Kubernetes.* The manifests need Kubernetes 1.30, five nodes in three zones, and a namespace that allows a `hostPath`. Their disruption
+  budget lets one replica of a group go at a time.

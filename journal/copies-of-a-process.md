@@ -100,3 +100,25 @@ A profile of the clients gives 2.2% to drawing and making IDs, without the syste
 
 In the simulator, clones waited over a second. The protocol was not at fault: the simulator's sockets did not follow a run to its latest address,
 as the server's do. Now they do.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Snapshots, clones and forks.* One copy's `kNotDone` without an answer then speaks only for that copy.
+- *Snapshots, clones and forks.* The kernel's random numbers differ between copies if the hypervisor signals the copy, as with a VM
+  generation ID. Otherwise only the clock's nanoseconds tell them apart. If two copies do draw the same number, the second call gets
+  `id_reused`, or the first one's answer if the calls are identical.
+- *Snapshots, clones and forks.* and an inherited `EmbeddedClient` is slow while the parent uses the same socket.
+- *Strands.* For an event that it calls less than twice a second, the library makes up idempotency keys instead, since each strand costs a
+  page at each checkpoint.
+- *Strands.* The result is filed under the strand and the counter, with half of the draw in its content hash. A request that finds another
+  draw there comes from a clone, and is filed like an idempotency key. Checking that may cost a read, which is made only for requests
+  flagged as new. An unflagged one that would have to run gets `id_reused`, and the library sends it again with the flag. Format 3 has no
+  strands. If such an ID reaches a group of that format, as a retry after a restore can, its results stay filed under the whole client part,
+  even after the switch.
+- *Sealed datagrams.* A seal without a salt has the counter in its place, and takes the header's last 12 bytes as the nonce. Replicas use it
+  in format 3, and a caller until the group has answered it with a salt. Until then a caller counts from 2^63, and skips up to 2^33 counters
+  at random before each batch. Two copies then share a nonce about once in 2^32 datagrams.
+- *Sealed datagrams.* If an authentic caller has another wire version, or the secret that was retired last, the receiver tells it so,
+  without a salt. A caller of 0.2.0 counts from 0, and is dropped too. It gets no notice.

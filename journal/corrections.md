@@ -29,3 +29,38 @@ That is less than the machine's noise:
 | `service_speed 6000000 50 80`, µs to apply a request, seven runs in turn | 1.31 (1.17 to 1.45) | 1.32 (1.12 to 1.55) |
 | `inventory_benchmark`, `onsale`, ns a request, six runs side by side on pinned cores | 810 (586 to 918) | 780 (659 to 960) |
 | The same, three runs in turn, not pinned | 827, 864, 959 | 929, 942, 953 |
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Seats and places.* Commands give seats as ranges of numbers, in any order. A range that is empty, overlaps another or ends past 2^32 - 1
+  is `invalid`. A result's ranges ascend, and are joined even across rows.
+- *Operators' commands (command; refusals).* `SetAside`: `invalid` for a bad name or times. `unknown_channel` for a new channel without
+  places or `allow_empty`, or whose name looks like another's. `too_many` for a 33rd. `sold_out` if its part of a pool is below what it has
+  held and sold, or above what is free.
+- *Operators' commands.* `Amend`, `AddSeats`, `SetAside` and `OpenChannel` begin a revision, unless one of the first two changes nothing. At
+  most 100,000 / (4 + its tiers) of an event's revisions change its terms or prices. Its channels can change until it has 100,000 revisions,
+  and it has at most 125,000.
+- *The feed.* A change's places have the prices of their hold or order, or else those of the change's time. Blocks from before 0.2.0 show
+  today's prices.
+- *The feed (kind; when).* `blocked`, `unblocked`: Places leave or enter the general sale. For example, `blocked` follows the release of a
+  channel's seats. Such a change may have no places.
+- *More places.* The confirmation is valid for that file until the event gains places.
+- *More places.* A pool's number is its new total, which cannot be lower than now. A pool that grows must list its present channels and no
+  others. If it is blocked, so are its new places. A CSV file cannot spell the label `1.0`. If the event has such a label, use JSON or
+  `--only-new`.
+- *Channels.* A hold takes all its places from one channel or from the general sale, and the limit per buyer counts both.
+- *Taking places off sale.* Unblocking a row or a section lifts every block in it, and its seats go back to their channels.
+- *Names.* So under a name that has been used before, requests with any of those are refused with `name_reused`, as is archiving. The
+  outcome of a write is then unknown, since an earlier try may have reached the earlier event. Use the event's ID; the refusal gives that of
+  the newest.
+- *Every request.* An archived event answers `event_archived`, even to a retry of `Archive`. `archive_event`, the gateway and the command
+  line take that for success.
+- *Creating an event.* A creation also finishes an archiving of its name that was cut short.
+- *Exactly once.* From format 5 the catalogue files a creation's key under a digest of the key and the name, unless it already has the bare
+  key. It also stores a change of name or expected demand with the position that it had in its event, and the one with the highest position
+  stands. One from before the switch has no position, so any late retry overwrites it.
+- *The command line.* `refund` without places takes the whole order. For a package, or with `--channel`, you must say so with `--all`.
+  Standing counts in `refund` and `change` are running totals, so that a repeat takes nothing more. An empty argument is refused, because it
+  usually comes from an unset variable. `--seats` cannot take the labels `--`, `++` and `%%`, so use the gateway for those.

@@ -25,3 +25,20 @@ The test on real processes found this, and was wrongly given a wait of 500 ms be
 
 What is left is in [the guarantees](../docs/guarantees.md#a-whole-machine-rolled-back). Its core cannot be seen by anyone. Take a run in which C loses power just before an entry reaches it, and another in which C syncs the entry, the sale is answered, and C is
 rolled back to that moment. If D and E sync nothing more, all five disks are the same in both, and in the first the group must go on.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Replicas that differ stop.* If one replica's state differs from a majority's, as after a fault in its memory, that one stops. It keeps
+  its files until you choose what stands. With fewer to compare, only the larger side answers, and at a tie neither does.
+- *Replicas that differ stop.* This detects damage, but does not prevent it: a damaged replica may answer wrongly until the next comparison.
+  The samples cover every write's result and, now and then, an event's seats. Other damage shows only once it changes a result. A replica
+  that has missed over 4,096 elections and returns of other replicas cannot be compared.
+- *Ordering.* Each entry has its leader's **era**, a random number drawn for the term, and a hash of all earlier entries. One equal hash
+  proves that two logs agree, even if a rollback gave a term two leaders. After a trim only eras, and the last entries of the newest ones,
+  can be compared. So from format 5 a leader also begins one whenever a peer restarts or returns, which is what it sees after a restore with
+  its memory.
+- *Log records.* A `CheckpointMeta` starts with the bytes 0 and 2. It keeps the last 4,096 eras and the ballots of the last 256 elections,
+  so that histories can be compared after a trim. It also keeps 16 bits of the hash of each era's last 256 entries, for the newest 2,048
+  such entries. After a recovery it ends with the generation, and those that it continues.

@@ -29,3 +29,10 @@ The example replays all offers when it starts. Purchases under a key that it can
 Every answer already has a `position`, in the log, so an entry's is `place_in_line`. Following the manual by hand showed that the command's `position: 524288` still read as a place in line, and plain output of an entry now leaves it out.
 
 `--waiting-list` is a second request after the creation, and not a field of the manifest. A manifest's digest decides whether a creation is a repeat, and nobody can be in line in between.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *The checkout.* After `Unknown`, neither capture nor void: repeat the purchase with its key. If your provider cannot authorize, buy first,
+  then charge, and refund the order if the charge fails.

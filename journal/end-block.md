@@ -21,3 +21,12 @@ At a new segment, the old segment's block must go, or a copy without the new fil
 **What it cannot show.** A whole copy from an earlier time has its own block. That is what the operator vouches for. A second copy over a first, broken off before it reached any newer frame, is such a copy, [unless it brought `log-end` along](bugs/vouch-takes-a-broken-off-second-copy.md).
 
 `storage.Vouch.*` has the cuts, budgets and power cuts. The search for remains of later frames stays, since it can only add refusals.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Format.* Each write puts an **end block** behind its frame, with that frame's checksum, and the next frame overwrites it. When a segment
+  begins, the end block in the one before is erased and synced before anything more is reported. So a copy that has lost its last frames has
+  no end block, and `dump-log` says so. A write that a power cut tore looks the same, until a start with its mark has mended it. Logs before
+  format 5 may have no end block.

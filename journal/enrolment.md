@@ -32,3 +32,24 @@ its first entry. A group that has applied nothing now shows `waiting`.
 **Write-offs before the switch** still work as they did. Making them wait would deadlock a cluster with a group that never started, since the switch needs every group.
 
 **What is left.** A group that was written off under the old rules cannot learn of it while it is cut off. This release [has it wait](bugs/written-off-group-of-format-3-sells-on.md), but an earlier one sells on. Bans, forfeits and returns stay in `compat` for such groups.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *A group that is not there.* A group of format 3 confirms no sale either until it has reached group 0 once, and `status` says so
+  meanwhile. But under an earlier release it did not wait, so it may have sold. Group 0 can rule that out only for groups that were founded
+  in format 5. For any other that does not answer, every group that has run must answer, and no event may be frozen on its way there. If the
+  group may have live events, the command refuses, and `--accept-loss` archives them.
+- *A group that is not there.* If the group really is of format 3: Start it only with this release. Under an earlier one it sells to hosts
+  that have an older cluster file, until it reaches group 0. If it does start, `backup` and `upgrade finish` fail until it has retired. With
+  a file that lists it, pause, export and archive its events, including those that have moved on, and move out any that came after the
+  write-off. If it is gone again, repeat `group retire` with `--accept-loss`.
+- *A group that is not there.* Release 0.3.0's `upgrade finish` could record a waiting group as accepted. To write such a group off, first
+  run this release's `upgrade finish`, which switches all groups that answer. If the group does not answer, every other group must, and no
+  event may ever have been placed there. If group 0 has tried to move an event there, the group must run, since only its own answer then
+  shows that it still waits. If such a group turns up later, it gets no event, and retires by itself. One that still runs 0.3.0 may stay
+  open, and `backup` then fails until you upgrade it, or run `group retire` with a file that lists it.
+- *If `upgrade finish` fails.* It passes over a silent group that is on record as accepted but has never reached group 0. It then switches
+  the others and fails, so that you can start that group or write it off.
+- *After a loss.* Group 0 also writes off a new group that it has no record of accepting, and that still waits.

@@ -23,3 +23,14 @@ That flag also carries the duty across restarts and snapshots.
 
 Under load the log overwrites its own first few files within seconds. So wiping starts with the last file and goes downwards, and stops
 where the log's new writes meet it.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Erasure.* It also replaces the payload file with a copy that has zeros there, and rewrites RocksDB's live data. It spaces out those
+  rewrites, so that erasures cost the disk at most about 5 MiB a second.
+- *Erasure.* A retry can bring an erased payload into the log again. So any write whose payload nothing else would delete starts another
+  wipe, as does an entry that was logged and then dropped.
+- *Erasing a payload.* These times begin again when it restarts or installs a snapshot, and they need a working majority and room for the
+  rewrite. Files that are being copied stay until the copy ends.

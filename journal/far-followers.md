@@ -33,3 +33,11 @@ and its apply thread is then busy.
 On real processes the plan that had taken 5.4 s took 2.42 s, and 2.52 s on separate machines at 200 ms.
 
 **Left.** The margin at 240 ms is half a second. A far follower still cannot keep up with over 512 entries a round trip, so it is always catching up under load.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Ordering.* A leader steps down if its quorum gets no further, unless any other leader would wait for the same disks. It gives far
+  followers that lag, or have just caught up, three more round trips. It hands over if its own disk or link holds the group back, or if it
+  is about to stop.

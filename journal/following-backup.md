@@ -55,3 +55,12 @@ A round makes dozens of round trips to a group, each through several threads, so
 **A growing state.** One replica ran `bought.toml` at 20,000 a second for 100 s, while its state grew from 70 to 680 MB. The first rounds and the last copied 19 to 25 MB in 0.3 to 0.5 s, for 0.06 cores. One round in 50, probably after a compaction, copied 124 MB in 1.2 s.
 
 **Tried and dropped.** Letting the reads of several small files share a round trip. Its rounds took 0.2 to 2.0 s against 0.3 to 0.9 at a load of 60, and 0.5 to 3.0 s against 1.0 to 2.9 at 85, so it showed no gain.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Following the cluster.* It prints its lag, retries failed rounds, and resumes after a kill. It rereads the cluster file and keys, and
+  refuses a cluster whose upgrade is not finished.
+- *Following the cluster.* On a full disk, rounds fail and the points stay.
+- *Following the cluster.* A folder takes one command and one cluster. A restored cluster needs a new folder.

@@ -161,3 +161,10 @@ A rule that stops refusing once it is behind could not start again either, since
 
 Finding a seat by its labels took about ten dependent cache misses, and the way back five. Rows now share one copy of equal labels, and a hash table replaces a binary search.
 At 35,000 calls a second in batches, on a crowded machine, the index's share of the gateway's samples fell from 10.6 and 10.2% to 6.6 and 6.5%. Optimising the gateway's three modules at link time gained nothing that two runs could show, and was not kept.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Running a gateway (calls come; cores to plan for 100,000 a second, without tls).* Calls come: Cores to plan for 100,000 a second, without
+  TLS. In batches of dozens: 3. Alone, over HTTP/2: 5. Alone, over HTTP/1.1: 6.

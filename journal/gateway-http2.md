@@ -93,3 +93,19 @@ log format and nothing in moves or backups. nginx counts whole seconds, and may 
 - `test_overload_is_shed_with_429` took the first refusal in a burst to mean that the room for bodies was full. A slow gateway also refuses for want of processor time, so the test's retry was admitted in 6 of 24 runs under ASan.
   It now sends the same burst, and then lone calls until one is refused. Its assertions are the same, and a new one keeps the admitted calls below the burst's size, as before. It passed 24 of 24 runs.
   Our first guess was that the client's queue fills, as the test's comment said. The room fills first.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Requests.* HTTP/1.1 carries one request at a time, and needs exactly one `Host` header.
+- *Retries.* On a key's first try you may add `Tessera-First-Try: true`, or `"first": true` in a batch. A write that the gateway turns away
+  is then `not_done` rather than `unknown`. If the key proves to be taken, `id_reused` comes as `unknown`. Leave it out if a proxy may
+  repeat the request.
+- *Running a gateway (limit; default).* Open requests on an HTTP/2 connection: 1,000. Only 16 refused or tokenless ones may wait for a
+  caller that does not read. More are reset, and then the connection closes. Open HTTP/2 requests and batch items, in all: About 32,000.
+  Feeds may take half, and reads three quarters.
+- *Running a gateway.* A gateway reads every request that has come before it serves any. Purchases go first, then other calls on a hold and
+  reads of offers, and then holds and reads. If it has been short of processor time for 40 ms and a call has waited 20 ms, it answers 429 at
+  once to the holds and reads that it has no time for, until it has caught up. Refusals take time too, so sales fall as the excess grows.
+  Over HTTP/1.1 a refusal costs half a sale, so from about 1.5 times the capacity even reading falls behind, and every call waits.

@@ -62,3 +62,19 @@ gave 30 to 38, so a viewer now asks for as many as fitted last time.
   2.6 MB more in the kernel.
 - That counting an answer when it is sent is enough. Manifests that were written and waiting for
   their I/O thread took 351 MiB with a room of 64. A read's answer is now counted as it is written.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Running a gateway (limit; default).* What a client sends in a TLS handshake: 8 KiB. At most 372 may pause between the records of a hello,
+  which ordinary clients send as one. Connections that have shown a token: 10,000 (`--max-connections`). At the limit, a stream is closed
+  for any other request, and a connection that has only read is closed for a write.
+- *Running a gateway (limit; default).* Other connections: What is left of those, plus a quarter of their limit, plus 256. The oldest is
+  closed, so that strangers keep nobody out.
+- *Memory.* With 8 threads, a gateway takes at most 1,120 MiB, plus 32 KiB for each connection, plus 64 bytes for each seat whose labels it
+  caches (up to 32 million seats, with labels of up to 15 bytes).
+- *Memory.* Under a memory limit, connections and labels each get at most a quarter of it, and HTTP/2 and open requests a sixteenth each, so
+  allow 2.3 GiB or more.
+- *Memory.* Sales, uploads, reads, feeds and public maps each have their own part of that memory, so that stalled readers cannot stop a
+  sale. A body or an answer of over 4 KiB gets 429 if its part is full.

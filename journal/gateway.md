@@ -120,3 +120,19 @@ that is down would hold up other readers for its whole timeout.
   got past it. The connection now counts the bytes itself.
 - That a key makes creation repeatable. The number of groups is part of a reservation's content, so a
   retry after `add-group` would have got 422. The client now tries the earlier counts too.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Errors.* An addition gets `id_reused` with the outcome `unknown` if the event has all its places. So does an amendment whose key has made
+  the same change without its payload or expected demand, because early releases logged neither with it. After `id_reused`, read the event,
+  and send what it lacks under a new key.
+- *Seat maps.* A map has one letter for each seat, so it can take 250 KB. Readers who wait for the same map share one read, which is never
+  stale.
+- *Seat maps.* To resume through any gateway, send the last `id` as `Last-Event-ID`. If the gateway or the group is busy, that stream ends
+  at once in place of a 429 or 504, so try again after a second.
+- *For the crowd.* A gateway remembers 16 versions, or at least 8 s, and otherwise sends the whole map.
+- *Running a gateway.* It reads `sale.key`, `sale.token`, `operator.key` and `operator.token` from the key folder, or only the first two
+  with `--sale-only`. It follows their changes. On SIGHUP it reads its certificate and public events again. It logs an error if the
+  certificate is not valid, and a metric says when it ends.

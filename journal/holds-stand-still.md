@@ -65,3 +65,24 @@ The new seeds with `--clocks` failed in three ways, none of them in the product.
 | 815, 1545 | A replacement machine lacked the earlier steps, so it was a further wrong clock, and a bare majority rightly ordered nothing | It takes its predecessor's steps |
 | 91, 178, 384, 403 with `--moves` | A step ended a backup's leases. The real command then fails, but the simulator's did not ask | It asks as the command does. Only after a step does a lapse excuse it |
 | 118, 1116, 1409 with `--moves` | A gap came while a moved event's time was ahead of its group's, so a hold gained more than its age. The model cut `for_ms` to the cap, which the manual does not | The model has the manual's formula |
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Hold IDs and expiry.* A hold keeps its remaining time across a move, a step back of log time, and any gap of over 5 s in the log, such as
+  an outage, a restore or a jump of the clocks. So it does if nothing commits for over 5 s, as when a majority's disks hang, but for the 1
+  to 2 s that the leader takes to notice, or up to 5 s where commits were slow already or the leader changes. Each further leader that can
+  commit nothing may add 0.8 s. A group in which no running replica has a state logs no time either. Shorter gaps count as time, unless
+  restarts have made the group forget its last commit. So does time in which the group commits but your shop cannot reach it. Holds stand
+  still on a standby. If the clocks go back by under 5 s, log time waits for them.
+- *Ordering.* While holds are live, it logs an entry at least every second, and every 20 ms while a waiting list makes offers. So a gap of
+  over 5 s means an outage or a jump of the clocks, and it flags the next entry as `stepped`, which ages no hold. Before a jump either way
+  it logs the time that has passed since its last entry, by its monotonic clock, if that is at most a second. It orders nothing once entries
+  have waited for a commit for 0.8 s and twice the last commit's time. If that wait reaches 4.1 s, and 5 s have passed since the last
+  commit, it flags the next entry too. Until its own first commit, a new leader counts those 5 s from the last entry that it knows to be
+  committed. When they are over, it stops ordering and flags the next entry. If they were over before its election, it flags its first
+  entry, and then orders for 0.8 s. It also flags that entry if it saw such a wait as a follower, and no entry with another time has come
+  since.
+- *Standby clusters.* Before format 5, reads move the deadlines on instead. That adds up to one change a second to the feed of each event
+  with live holds, and a read's time may be a second old.

@@ -101,3 +101,23 @@ machines where live traffic alone queues for 100 ms.
 followers were hollow and had dropped its bodies while far behind. Nobody asked for them again. A hollow replica now does.
 
 With two followers 38 s behind at 100,000/s, three runs in turn had silences of 2.42, 2.47 and 2.47 s at 95cc609, and 0.58, 0.57 and 0.57 at 9c7c5e3.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *4. A majority goes on, and a minority is silent.* A replica that is merely far behind does count, even while it fetches a snapshot. The
+  group then takes in only about as many bytes a second as that snapshot does, and slows further to keep its unapplied log under 2 GiB of
+  memory. After a minute of full load it takes about 4 MiB a second, and after tens of minutes it all but stops.
+- *When the quorum cannot wait for a snapshot.* The commit is **solid** as far as a majority has it in both state and log. If the solid
+  commit is stuck, the leader offers it as a **foothold** to each voter that is behind. One that cannot catch up in time restarts its log
+  there, and is **hollow** until its snapshot arrives. A foothold cuts a replica off from its own state. So if no peer has a sound state to
+  give, a replica that has one, even a damaged one, declines unless some peer can answer clients and none has the entries that it lacks.
+- *When the quorum cannot wait for a snapshot.* A hollow replica acknowledges and votes, but cannot answer, since it has no state. It may
+  even lead, because its log may be the longest, and hands over once another has caught up.
+- *When the quorum cannot wait for a snapshot.* A replica whose state proves damaged also goes on hollow. It rejoins if all the others are
+  ready, and otherwise keeps its vote and fetches a snapshot (`transfers/self_check.h`). If nobody has a sound state, its host starts it on
+  the damaged one again, where every read is checked.
+- *The cluster file and its settings (setting; default; meaning).* `log_bytes`: 1 GiB: The log's size on disk. It can grow while a
+  checkpoint is late, and by half plus a snapshot's size while the majority needs a replica that is fetching one. Unapplied entries may then
+  take twice `log_bytes` of memory, or six times `retained_bytes` if that is more.

@@ -61,3 +61,14 @@ A client whose group is silent for 200 ms asks every other group for its events.
   passed for a learner. It got the vote under the old name, where nothing reached it, and every later `replace` refused it as a copy. A learner under another name must now follow the leader first.
 
 Reading the code showed one more: the leader took the half second between two turns for arrears, so a rush that began in a rest would have been shed late.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Rest (activity; when; effect).* Busy: It has had a request in the last second, has anything to apply or answer, is not ready, or misses a
+  peer: All that hear it wake. Idle: None of those, but a peer is busy or has another last entry: It sends at each heartbeat. Resting:
+  Neither: Its silence counts only once its next status is due, or somebody is busy.
+- *Rest.* So a caller's first body starts the election timers, and without a caller they start within half a second. The leader orders
+  nothing until it has heard a quorum anew, since an entry takes its time from their clocks. It wakes the group for each entry that ages
+  live holds. A group does not rest if a round trip takes a heartbeat or more.

@@ -45,3 +45,13 @@ The defence against replayed statuses goes by runs and echoes, which a change of
 ## A test that was changed
 
 `it_switches_no_group_while_a_member_is_down_and_may_be_repeated` gained one assertion: `keys add` refuses during an upgrade. Nothing was taken out.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *What it does not protect.* Sealing does not detect replays. The protocol treats one as a duplicate. A peer counts as running only once
+  its status has echoed the receiver's present run, and its clock and its claim to lead count only with an echo of the last 5 s.
+- *Operator messages.* A message whose first byte is from 128 to 251 goes to one replica, outside the log (`host/admin/envelope.h`). Its
+  answer has at most 64 KiB. So that a recorded message cannot act twice, the replica first challenges the caller with a ticket that lasts 5
+  s by its own clock, and then remembers the call for 10 s. A status request needs no ticket.

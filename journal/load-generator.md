@@ -80,3 +80,19 @@ in polls that only sent. On the idle machine each second's greatest lag is 2 to 
 
 **Wrong guess.** I took the crowded machine's 7 µs to be twice an idle one's, and gave each thread
 100,000 requests a second. The idle machine was no quicker. A thread now gets 50,000.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Benchmarking.* `--gateways N` sends the load over HTTP/1.1 with random keys, unless you add `--http2`, `--batch N` or `--counted-keys`.
+  Running gateways need an `--inject-loss` that matches the workload's.
+- *How it measures.* After the load, it undoes the faults, retries every write with an unknown outcome, reads back every order, and compares
+  the replicas' states. With `--config`, a majority of each group suffices for that.
+- *The report (field; meaning).* `valid`, `generator`, `check`: Whether it kept up, and the verdict. `generator.threads` has each thread's
+  host and lag, the worst first.
+- *The report (field; meaning).* `stages_ms`: Where the median and the slowest 1% waited. Through gateways there is only a mean.
+- *The report (field; meaning).* `waiting_list`, `payment_stop`: The bots' shares of the entries, the draw and the seats, the longest
+  silence in the opening's second, and the holds thawed or found expired.
+- *The report (field; meaning).* `seconds`, `minutes`: The waits of each, and its `state_changing_share`. A second also names the share that
+  lagged most in it.

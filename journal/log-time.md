@@ -56,3 +56,22 @@ A replica dates a step to its last look at the clocks, and keeps it until the lo
 Steps of 5 s or less count as time. Restarts, suspensions and what cannot be told are [in a later note](bugs/core6-steps-of-the-clocks.md).
 
 That watching was later replaced by [one rule about gaps](holds-stand-still.md).
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *2. Operations are linearizable.* Suppose that only three replicas are up and their clocks disagree by over 1 s, or that four are up and
+  disagree two against two. They go on from the time on which they last agreed. That takes two replicas: one that has run since then, and
+  another that has too, or whose clock agrees with it. Otherwise, or if one's monotonic clock is off too, they cannot tell the time.
+- *2. Operations are linearizable.* If their clocks are then under 5 s apart, they go on by the earliest, so the times in their answers may
+  be that much early. No hold ends early for it. While the clocks differ on whether a sale is open, its new holds and its availability wait,
+  and the client asks again up to a second apart. If the clocks are further apart, the replicas answer nothing, and are not ready, until you
+  set the clocks or start another replica. Such requests also wait while a replica that restarted among so few has a clock that is ahead of
+  the others', since those may have been frozen. `status` names each of these cases. Two machines that were frozen alike can still sell
+  after the close until they hear another, for at most three heartbeats.
+- *Ordering.* An entry's time is the median of the replicas' clocks. If those disagree, the leader goes on from the time on which a quorum
+  last agreed. From format 5, an entry may also say by how much the right time could be later (`peers/clocks.h`). The service then puts off
+  each request that asks whether a sale is open, if that changes within the doubt.
+- *Ordering.* The entry that ends a doubt is flagged as `stepped`. A leader that cannot tell the time at all hands over to a follower that
+  can.

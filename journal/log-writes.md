@@ -42,3 +42,26 @@ I believed that a chain of checksums with a salt for each start was enough for t
 that cuts power again and again (seed 424) returned a record that an earlier recovery had dropped. A
 torn frame keeps its header, and a later torn write can supply the very blocks that it lacks. Recovery
 now erases the header of each torn frame, and that seed passes.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *The path of a record.* A record is durable when both are synced. A frame of up to 3,968 bytes does not wait for two syncs in turn: the
+  mark carries a copy of it, so both can be synced at once.
+- *The path of a record.* At every sync it looks at the identity, the mark and the newest segment, and at whether a name has changed in the
+  folders of the log and the state. If one has, it looks at all their files first. So it confirms nothing once a file has been deleted, or
+  another has been renamed over it.
+- *The path of a record.* A write into an older segment, or another size of a state file, changes no name. The replica looks for those as
+  often as half a percent of the writer's time allows, and at least once in 2 s. If only a segment's time has changed, as by `touch`, the
+  replica reads it again, and goes on if every frame is still there. Its writes wait meanwhile. Other bytes in a state file of the same size
+  are damage, which its checksums find. A checkpoint counts only if all its files are there. If a file or the directory is gone or replaced,
+  the replica exits and keeps its mark, so you can put them back.
+- *The path of a record.* The log's segments are written out at the first start, and then recycled. At moderate rates it goes round in about
+  256 MiB, which a write cache can absorb. If a checkpoint is late, the log adds segments rather than stall. `build/bin/storage_speed
+  NEW_FOLDER` times a disk under these patterns.
+- *What happens at a start.* A start first syncs every file of the log and the state, and the folders above them. They may be a copy that is
+  still only in memory.
+- *Format.* The checksums form a chain that stale frames do not fit. The salt is new at each start, so that frames behind a torn one never
+  fit again. Its top 28 bits name the mark that this start had, and its lowest 8 are from that mark's count. So a start tells its own last
+  writes, which the mark may lack, from those of another machine.

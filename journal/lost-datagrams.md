@@ -71,3 +71,20 @@ Now the socket's present backlog is added to it. In `IsNotSuspectedOfBodiesThatW
 - A second parcel, with answers from the disk, still waits for a probe if it is lost.
 - A body that is lost for all five at once takes about five round trips.
 - A relay keeps no answers. If it did, a lost one would cost what a direct client's does.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Repair.* Otherwise a replica learns of a loss from a gap in a sender's numbers or from an entry, and the leader also from a follower's
+  offer of a body that nobody has ordered. It asks followers for the missing bytes first, to spare the leader, then the leader, and then the
+  client. Bodies that block the log go first. It asks the next peer once an answer is later than nearly all of that peer's round trips. It
+  fetches nothing that may still be in its own socket, or in a queue on its link.
+- *Repair.* A follower learns of a lost append from the next one, or from a heartbeat that follows the last after a round trip. Each status
+  makes good the loss of the two before it.
+- *Replies (problem; remedy).* An answer is later than nearly all lately were: The client sends a **nudge**, a small question, to one
+  replica. That answers, or asks for what it lacks. Up to three more follow, to others. Every third answer pays for one, so they cannot feed
+  an overload (`channel/nudges.h`). The client still gets no answer, after about 50 ms: It **probes** the replicas in turn, with the same
+  question about all its late bodies. Probes keep coming for one replier's bodies: It may reach no client, so the leader rests it.
+- *Relays.* While the group sheds nothing, one unanswered nudge is enough to use another relay until the first is heard again. So a burst of
+  loss delays only its first few calls.

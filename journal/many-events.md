@@ -70,3 +70,12 @@ A late request may then fill a gap with a page of its own, so a search goes on t
 - Callers that count their own IDs still cost a row for each pair and checkpoint: known issue 96. The web clients do.
 - An event with a waiting list is still saved by itself at each checkpoint in which the list changes.
 - A quiet event's payloads are still a row each.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Checkpoints.* From format 6, only the first 1,024 events that change after a checkpoint get a journal page and a bundle in the next. Each
+  of the others keeps its new records and keys in memory, as two **tails**, and the **daybook** stores the additions to all tails together.
+  A tail becomes a page or a bundle at 4 KiB, when its event moves, after 64 checkpoints, or when it is the oldest and the daybook has 2 KiB
+  for each.

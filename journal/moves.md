@@ -125,3 +125,16 @@ Inlining two functions that had gained a second caller brought that to 3,565. Th
 About 50,000 passed after the last fix, spread over six builds as the pacing and the rest of the tree changed. The aim was 100,000.
 A seed takes 0.17 s. Another 10,000 passed on 2fb415b, 15,000 with the image last, and 12,000 with the load prepared ahead.
 The simulator has one thread, so there the step that needs the event always does the load.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Limits.* The source erases its copy after a move. It keeps it while a backup needs it, or until it can learn that the event has arrived.
+- *How an event moves.* Steps are authenticated with `replica.key`, so an operator cannot forge one. An attempt is named by the event's
+  **epoch** *e*, and of two reports on where an event is, the higher epoch wins.
+- *How an event moves.* A new leader begins an unfinished copy afresh, and asks the target and then the other groups about a frozen event.
+  After 1.5 s the followers ask too, so that no move hangs on one replica's network.
+- *How an event moves.* A group that lacks an event tells the client where it went. If a group is silent for 200 ms, the client asks all the
+  others, believes one that says it has the event, and it learns the addresses of groups that its file lacks.
+- *Exactly once.* From format 5, a group that retires hands these refusals to group 0, where the event may yet be created.

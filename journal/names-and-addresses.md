@@ -30,3 +30,15 @@ A disk that crawls but moves is still waited for.
 **What the loud stop cannot see.** The first real-process test of it cut the witnesses' power right after the purchase was answered, and
 nothing stopped: they had the entry, but had not yet recorded it as committed, so they let it be overwritten like any uncommitted tail. The
 test of the stop itself gives them 500 ms.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Names.* Running processes notice a changed file within a second, and take it if it has the same `id` and still has every group.
+- *Names.* A replica listens where its own name in the file leads. It listens on every address if that name has several, does not resolve,
+  or leads to loopback while its peers are elsewhere.
+- *Names.* If its name leads to another machine, a replica waits, because it may have been replaced. With another machine's literal address
+  it exits.
+- *Replace machines.* An address may have 100 bytes. If the file has missed an earlier `replace`, the command writes that in too, as do
+  `add-group` and `group retire`.

@@ -41,3 +41,17 @@ before and 13.1 s after. A short command on a sound path now sends no probe at a
 In 36 runs of `NarrowPaths.ThatNarrowUnderLoad…` on a busy machine, 11 changed leader and two were silent for 3.6 and 3.7 s. Only clients are many enough to need rare and scattered checks, so replicas
 now check each other every second in which they send a large datagram.
 In 30 runs after that, the longest silence was 0.9 s.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Ports and firewalls.* Answers leave from the address and port that were asked, so callers may be behind NAT or a stateful firewall.
+  Gateways, clients and operators also get theirs on ephemeral ports.
+- *Ports and firewalls.* Any MTU from 576 works, without ICMP or IP fragments. Finding that a path silently drops large packets takes about
+  a second, or up to 10 s for a quiet client.
+- *Paths.* First bytes from 252 to 255 belong to the sockets (`host/net/endpoint.cpp`): a slice, a size probe, its echo, and the notice of
+  another version or a retired secret. A host that sends datagrams of over 548 bytes keeps checking the path. If a large probe is lost and a
+  small one returns, it tries the usual MTUs. Between a caller and a replica each port has its own path, since machines behind NAT share an
+  address. The protocol sizes its messages to the narrowest path in the group. A message that is still too large goes in slices, and is lost
+  if one of them is.

@@ -50,3 +50,20 @@ After a minute of `tour.toml` at 15,000 requests a second, one consumer read the
 An idle sweep of two groups took 2 to 6 ms.
 
 The simulator's `--moves --feed` sells a series with packages, changes and cancellations amid moves, backups and retirements. Seeds 1 to 20,000 passed, with 32 million calls checked. The first 8,000 ran before receipts named a leap.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *The feed of orders.* Records come again until you acknowledge them, so store them by `event` and `id`, overwriting repeats. They ascend
+  within an event, and `previous` names the one before.
+- *The feed of orders.* A read takes one call to the catalogue, which must answer, and one to each group. It lists groups that stay silent
+  for 3 s in `unread_groups`. Their records come later, as do those of an event in mid-move.
+- *The feed of orders.* **After a restore,** each live event repeats its records, followed by one of the kind `restored`. If you read a
+  restored cluster before its first write, that happens once more then. For each, delete that event's records between `previous` and `id`.
+- *The feed of orders.* The same holds after a loss, for the events of that group and any that go back to an older copy. An event with no
+  copy left answers `event_archived`, so you keep its records.
+- *The feed of orders.* A bare `api::Archive`, or a program of an earlier release, waits only for consumers that have acknowledged some of
+  that event.
+- *Managing events.* `archive_event` waits for the consumers of the feed of orders, which you read with `read_feed`, `acknowledge` and
+  `list_consumers`. While group 0 is silent it cannot know them, and deletes no orders.

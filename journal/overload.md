@@ -116,3 +116,24 @@ over 1,900. I found it by accident, as a figure that a change to the window did 
 
 **A path that suddenly grows long** does shrink the window, as suspected: 204 of 5,000 calls/s at 300 ms. I tried taking the delay for the path's after eight rounds at the least
 window. It also took a real queue for one, and `Allowances.LostCapacityQueuesWithinABound` failed, so it was never committed. The rate is back within 70 s, once the old round trip is forgotten.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Overloaded disks.* A log takes only as much as its disk has lately written in 100 ms, or in four times what a small write and its sync
+  take, if that is longer (`pace/disk.h`). The rest waits in the leader's pool or a follower's window, and there it counts as a queue. So an
+  overloaded disk slows the group to its rate, and commits keep coming. Each purchase is written twice, to the log and to a checkpoint, so
+  that rate is about half of the disk's. If a checkpoint has taken over a second and the log is more than half full, the log rests between
+  writes, for up to 200 ms. The checkpoint then gets more of the disk, and ends before the log is full. The rests follow the time that the
+  log's own writes take. So once a checkpoint has taken 0.5 s, the log also rations the last eighth of its room, at a rate that would last
+  as long again. The group then sheds its excess instead of pausing.
+- *Overloaded disks.* A leader that waits for its disk in this way does not hand over, since its heir would do the same. But if the logs of
+  a quorum of followers take all that they are sent, the leader's disk alone is slow. It then lets them run ahead, and hands over. A
+  follower whose log had no room counts as slow for 2 s, and for up to 12 s if that went on. Slow syncs alone do not count. During the first
+  12 s of a checkpoint the leader cannot tell, because the followers may not have begun theirs. Neither wait applies once its own log has
+  been at its bound for 2 s, while a quorum of followers synced every write within 12.5 ms. A small write that waits behind the replica's
+  own checkpoint counts for at most 50 ms. So a disk that begins to answer late during a checkpoint passes for a full one until that ends.
+- *The path of a record.* A burst of several frames is synced in parts, after each 100 ms of writing, so that commits go on while a slow
+  disk works it off. After a large write that was slow, the writer now and then times one small write, which tells a full disk from one that
+  only answers late.

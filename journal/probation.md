@@ -31,3 +31,15 @@ the last committed entry that each peer acknowledged, and tells a peer whose log
 | The others are gone for good | The first start after `vouch` ignores receipts | Nothing, which would undo every vouch for an old disk |
 
 A receipt is a fact about one incarnation's disk, so it cannot accuse a good one, and the simulator checks that on every seed. It stops nobody for good either.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Probation.* Only voters are witnesses, including those that are waiting too. A peer with a new disk is none, since it may have been the
+  only other holder of a sale. If there is no leader, the replica begins the later term itself, so it needs three witnesses whose disks
+  work. If the witness with the best log is not soon elected, it copies that log. It gets its proof once it has caught up.
+- *Probation.* Two records expose rollbacks beyond the fault model. Each replica keeps a **receipt** for each peer, which is the last
+  committed entry that the peer acknowledged. A receipt overturns a proof. Each leader's no-op also records **ballots**, which say where its
+  electors' logs ended. A replica whose entries that election dropped checks them against its receipts (`consensus/holding.h`).
+- *Stays.* One with an empty disk learns the stays from three others.

@@ -140,3 +140,27 @@ Up to 800 million keys the bound saves little, since the heap keeps what the old
 - Results that are made during the copy still wait in memory, 4 million at most, and a copy that has passed that goes on to the end of its round before it fails.
   Later rounds could ship the newer bundles instead.
 - A retry that is older than the shelves holds up apply for one read, since 40 bits cannot prove that it is a retry.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Exactly once.* The apply thread must tell a new ID without reading the disk. So memory holds each active client's highest counter, a bit
+  for each recent one and up to 4,096 older gaps, a filter of known clients, and an index of idempotency keys. Whenever those cannot tell,
+  the stored results decide, so the answer is always exact. A client's results share pages, at about 13 bytes each beside the result. From
+  format 6 a page may skip counters that were shed. Retries of old keys each need such a read. While the apply thread mostly waits for them,
+  64 other threads look up the writes that come next, so that the reads overlap (`host/server/read_ahead.h`).
+- *Exactly once.* A write to an event that does not exist stores its refusal too. Memory lets go of such an event after two checkpoints, and
+  a start does not load it. The next write to it reads the disk.
+- *Exactly once (memory; bound).* Results and writes that are not yet saved: Two checkpoints' worth. Recent result pages, and recent orders'
+  payloads: 256 MiB each. With idempotency keys the pages take up to twice that. Filters: 256 MiB, or about 100 million clients. Beyond
+  that, more new ones cost a read. Indexes and registers of idempotency keys: 3.5 GiB, and 4 bytes a bundle. Each event's tails and small
+  index: 12 KiB. Clients: About 2,000,000, each until it has been silent for 120 s. RocksDB's cache: 64 MiB.
+- *Idempotency keys.* A checkpoint writes an event's new keys and their results as one **bundle**, which never changes. A keyed hash of each
+  key chooses its page of about 128. The event's index maps 40 bits of that hash to the bundle's number. So a retry costs one read, and a
+  new key almost never does. A bundle also lists those 40 bits, so that a start can rebuild the index without the pages. A move copies
+  bundles as they are, and its target first drops any that it has for the event.
+- *Idempotency keys.* Once the indexes have 200 million keys, checkpoints write each to the store as a **register**, at 8 bytes a key, and
+  memory keeps only a Bloom filter of it. A retry of such a key costs two reads. The filters share 1 GiB, and are halved to fit. So beyond
+  about 600 million keys in a group's live events, ever more new keys cost a read.
+- *Idempotency keys.* Before format 6, each key is a row of its own, behind the filter. Those rows stay, and are searched after the bundles.

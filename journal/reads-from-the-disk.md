@@ -52,3 +52,15 @@ In the simulator, with three times the reads that the disks can serve, over 90% 
 
 `FarSiteMisses` asserts a known miss that takes one run in 60, and named seed 3. The new formats shifted all timing, and seed 3 took 2.5 s.
 Of seeds 1 to 60, only 47 missed, so the miss is as frequent as before. The test now searches 150 seeds, seed 3 among them, with the same faults and the same limit.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Replies.* Reads are ordered like writes, but run only on the replica that answers. If that is not the replier, it runs them afresh at a
+  later position.
+- *Replies (problem; remedy).* A body's answers pass 1 MiB: The replier tells the client to send the further requests again. A write has run
+  by then, and gets its stored result. A parcel is over 128 KiB, or loses a piece: The client pulls the rest at its path's pace
+  (`channel/pull.h`).
+- *Replies.* The client then tries again, usually at another replier, and sheds a read that is refused three times, unless it is urgent. A
+  parcel has room for about 1 MiB of reads. The client queues the others again by their age, behind purchases, and their timeouts run on.

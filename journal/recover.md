@@ -124,3 +124,34 @@ An export reads a MiB ahead into one buffer, so four streams in different files 
 - **Known issue 87:** [what nobody who answers remembers](bugs/recover-trusted-files-and-silence.md).
 - **A backup cannot be lent.** A group with no files left needs a restore of the whole cluster.
 - **The simulator's books are of one group.** Moving events are in the seeds of the settlement, which cut a log short without this command.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Recover a group.* Name machines that the cluster file lacks with `--old`. Without a list, it refuses a file that has missed a move.
+- *Recover a group.* If it is cut short, repeat it: fenced replicas wait for that. Every run prints the report of the group's last loss. To
+  go back to the old machines, replace or recover again.
+- *Recover a group.* Nothing is lost if it can fence four replicas of five, or all of a smaller group, each on its own disk and with its own
+  mark. Copies, hard-linked files and set-aside files supply a log, but do not count.
+- *Recovery.* A generation's number is the clock's seconds, or more, and then 32 random bits. It is 0 before any recovery.
+- *Recovery.* A fence **counts** if its incarnation votes in the best log's members, has its own mark, with no hard link, and all that the
+  mark covers, and no answer shows a later stay or receipt of it.
+- *Recovery.* Every charter after the best log's generation needs as many. There a place counts if it is vacant, or if its directory is
+  fenced without having founded that generation. A founder's incarnation is a hash of the generation, its name and its directory's earlier
+  incarnation, so the directory itself shows that.
+- *Recovery.* With fewer fences the new state is unsettled, and the term leaps. An earlier generation may then sell on where nobody has
+  heard of the new one. A replica that hears of a later generation fences itself. Once that has a leader, the holder joins it if it has no
+  log, or if the members name its address. Each generation lists those that it continues. A holder whose own is not among them, and was not
+  given up as lost, fences the later one too, and an operator chooses with `--from`.
+- *Generations.* Once a group has been recovered, its messages carry their sender's generation, unless their first byte is 128 or more. A
+  receiver takes only those of its own. A replica answers an earlier one with an empty message. A caller adopts any later one that a replica
+  shows, and never goes back. A replica fences itself for a later one, but only under the replica key.
+- *The proof.* In a generation other than 0, the proof counts only if it is also linked as `NAME.GENERATION.proof`.
+- *A replica's files (path; holds).* `DATA/founding/`: The next generation's state. A new `identity` makes it the replica's, and the next
+  start finishes the change if need be.
+- *What happens at a start (the replica finds; it).* Files that an earlier release left in the middle of a move, which `recover` reads: The
+  same.
+- *Stays.* The top 20 bits of a stay's number are its **line**, which earlier releases raised when they moved a replica by a copy
+  (`compat/wire/lines.h`). A replica that hears of a later line of its own rejoins, and nobody counts an answer or a testimony from an
+  earlier line.

@@ -38,3 +38,12 @@ That entry found the source's network thread full. So the next try should send o
 With `IP_RECVERR`, each error that comes back fails the socket's next send, whoever that is for. One more try seemed enough.
 But the kernel gives up hundreds of datagrams at once for a host that is off, so the second try can fail too. `DeadMachines.TwoOfFive...` lost two datagrams that way, once, under ASan on a full machine.
 The third try now goes through a twin socket, which keeps no errors. Beside three threads that cause errors, 2,000 of 20,000 datagrams were lost before, and none after.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Ordering.* A host **refuses** datagrams for a process that has ended (ICMP "port unreachable"). A follower then waits 1.6 heartbeats for
+  that leader, instead of the election timeout. Refusals can be forged, so they do nothing else, and the leader's next status cancels them.
+  Followers time out in turn, so votes seldom split. A candidate asks for votes while it syncs its own, so a vote names the process that
+  asked: a power cut may undo the candidate's term.

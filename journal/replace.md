@@ -71,3 +71,26 @@ A test passed 20 times although fenced machines gave out no names, because all i
 One more byte in every status made `Overload.ARushOnSlowLinks...` miss its limit. The successor's mark moved to the header, where it takes no room while it is zero, so ordinary datagrams are as they were.
 
 1,700 seeds passed: 500 plain, 700 with rollbacks, 300 with an upgrade and 200 with slow snapshots. Seed 44 had failed through the harness, which gave restarted clients the new name while the old machine still led.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Members.* Changes go one at a time, after the term's no-op has committed, and only while the leader has a quorum without that member. For
+  `replace`, it must hear that quorum after the request. A replica on probation does not count towards that quorum, since the change could
+  take away one of its witnesses.
+- *Members.* A **stray** is a process that speaks for a place from another address than the one that the receiver sends to, such as a
+  replaced machine. It gets no testimony, and its stays and receipts are ignored, so it can neither begin a term nor take away a proof.
+- *Replacing a machine.* It has the replicas **tutor** the new machine, for 3 s at a time (`peers/guest.cpp`). They send it their statuses,
+  keep entries for it, and let it fetch what is committed. It counts in nothing, and nothing is logged. The leader tutors one machine at a
+  time, which keeps two operators apart. Once that has synced and applied a recent commit, it names the old and the new incarnation to the
+  leader. The leader empties the place and records the new name, unless the place has changed meanwhile. If the place is its own, it first
+  hands over. The new machine is now an ordinary learner, and gets the vote a few commits later. Only for that time does the group have a
+  vote fewer.
+- *Replacing a machine.* In a group of one, the voter names its successor in a single entry, and stops leading. It lets the successor fetch
+  that entry only once it is synced, and offers it for as long as it runs.
+- *Finding a group.* From format 6, a group's **whereabouts** are its generation and its committed members, with the name that each place
+  has moved to and the last eight that it has left. A host uses its own cluster file's name for a place unless that is among those.
+- *Finding a group (who; asks).* A replica: One of another group twice a second, and tells it its own. Its own group too while it hears no
+  leader, so a replaced machine can point the way. A client: One replica every 5 s. If a group shows no leader for 200 ms, it asks that
+  group and two others. A gateway: Every replica each second.

@@ -98,3 +98,10 @@ disk that the other four use, and in the trace their syncs stall then. No run fe
 | A returning replica gets reply duty too soon | It sent no reply until it had replayed |
 | Warming 1.75 GiB stalls the machine | It takes 0.7 to 4.6 s, and other threads woke at most 3 ms late |
 | Fetching entries at 500 MB/s hurts the sources | Their commits kept pace |
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Restart a group.* To move only the leadership, run `tessera hand-over --group 0 --to 3`. Sales pause meanwhile, for about 1.5 s if that
+  replica is 250 ms away. The command gives up on a replica whose disk is much slower than the others'.

@@ -70,3 +70,32 @@ leader. In [finding 27](independent-check-7.md) four moved replicas fetched from
 | **The same, counting each life's checkpoint** | Chosen. If nobody has the vote, it refuses |
 
 A machine that is rolled back with a mark that is believed has [its own entry](probation.md).
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *A replica's files (path; holds).* `DATA/spare-identity`: A copy from the first start on. It mends `identity` if the directory from `init`
+  or `restore` is deployed again.
+- *A replica's files (path; holds).* `DATA/state/checkpoint`: A copy of the newest checkpoint's `CheckpointMeta`, in an envelope `TCKP`. It
+  says where the log goes on from if the state cannot be opened.
+- *A replica's files (path; holds).* `DATA/lack`: Why the files are known to be old, so that no `vouch` or fence counts for them. It is set
+  aside with them, and dropped when two histories meet.
+- *What happens at a start (the replica finds; it).* A log that lacks only the frame in its mark: Puts that back, and keeps its vote.
+- *What happens at a start (the replica finds; it).* A mark that is missing, damaged or a copy, or a log that has been written under another
+  mark: Rejoins.
+- *What happens at a start (the replica finds; it).* A cluster file with another number of replicas for its group: The same. On an empty
+  directory it learns that from a ready peer, and exits then. A `/dev/vmclock0` that it cannot read, in a group of several: The same, unless
+  it has `--without-vmclock`. `state/` or `segments/` with no identity, or an unused identity beside another life's files: The same.
+- *What happens at a start.* A mark records its file's birth time or inode, and holds some space past its end. A copy has another birth, and
+  copying over the file frees that space. So a mark that was brought back with the data is not believed.
+- *The proof.* The file also says whether the disk has all that the replica has promised, which is true of a new incarnation, after a
+  `vouch`, and once it has caught up.
+- *Format.* the oldest segment, and from byte 128 any copy of the next frame. A third block has the file's inode and birth time, and a mark
+  without it counts as a copy. So does one that has it in version 5, as an earlier release's `vacate` left it. A segment is reused only once
+  the mark has passed it, so a missing segment is never mistaken for a trimmed one.
+- *Damage and disk errors.* A replica checks stored bytes whenever it reads or copies them. To start quickly, it checks only the files'
+  sizes, what it loads, and 64 MiB more. A background pass checks the rest at 32 MiB a second, from 30 s after the start and then daily.
+- *Damage and disk errors.* A replica with a damaged state keeps its vote until all the others are ready, and then rejoins. If a copy, an
+  export or the background pass met the damage, it serves meanwhile. After any other reader it goes on without its state, and if the group
+  cannot spare it within 5 s, it fetches a snapshot instead. Only a state that cannot be opened at all makes it rejoin at once.

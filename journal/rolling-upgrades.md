@@ -62,3 +62,37 @@ The longest silences, with leaders killed, were 278 and 266 ms.
   is not proven. The script now uses the release's own flags.
 - With the two bytes, `Doors.AllClientsHearAtOnceThatOneHasShut` failed on 4 seeds of 40, at 2% against a limit of under 2%. 620845a failed on none. After this release's other changes to the
   protocol it passed again, unchanged. The cause was not found.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Upgrading.* An upgraded replica ignores such a peer, and `status` warns of it.
+- *What works when (before the switch; after it).* A group that has moved: Callers follow it while they reach one of its machines, or get
+  the new cluster file: Any group shows the way. Random idempotency keys: They are stored one by one, which slows a hot event: They are
+  stored in bulk. `backup` and `restore`: Either release can run them: Only the new one can. `add-group`: Either release can run it: Either
+  can, but only the new one can serve that group. The previous release on an empty directory: It joins: Its peers ignore it, and `status`
+  warns.
+- *What works when.* A standby cluster that 0.2.0 restored ends the holds that have run out since its backup.
+- *The switch.* A group may skip a format. Two replicas ignore each other while one has a format that the other has not pledged. A replica
+  also ignores a peer whose status has no readiness, which is older than the previous release.
+- *The switch.* Format 6 adds the commands from `HoldPackage` on, the steps of a settlement, their results and records, the fields that
+  `compat/api/previous_commands.cpp` does not count, and bundles of keys. A refund also gets a record of another kind, which the feed of
+  orders needs, and the digest of results grows by a cheaper hash. Rows and records from before the switch stay as they are.
+- *A request's content.* The hash is SipHash. From format 6, a command of up to 23 bytes gets a CBC-MAC with AES instead
+  (`tickets/results/short_contents.h`), which is cheaper for a batch. A retry may match either.
+- *Log records.* An entry of format 2 ends with its chain, and that format's receipts have no term. An entry of format 1 begins with its
+  term, names bodies by checksum and has no chain, and that format's votes have no receipts.
+- *Format, version 3.* Versions 1 and 2 are read as they are, and become version 3 at the next checkpoint.
+- *The service key.* Hold IDs and content hashes depend on `service.key`, so a replica with another key refuses to start. The cluster's ID
+  and the state each have a fingerprint of it. A cluster founded in format 1 lacks the first, so there an empty replica with a wrong key
+  starts, differs from its peers and stops. A backup holds only two derived keys, but backups from before 0.2.0 hold the key itself.
+- *Stays.* One that was vouched for needs only two to sync its stay. Earlier releases kept no stays in format 3, so a disk of that format
+  loses its proof when it meets a peer that has switched.
+- *Log records (kind; content).* 1, vote: `VoteRecord`: the term, the vote, the receipts, and the stays. Until format 4 is pledged, the
+  stays follow the first receipt's fields, where earlier releases skip them. `compat/wire/lines.h` describes the lines and deeds that
+  earlier releases put among them. The record's index is the solid commit.
+- *Log records.* An entry's 16-byte `Chain` is its era, and the start of a digest of the previous chain, the era, and the entry's term,
+  time, replier, bodies, members, format and ballots. The entry ends with its format, whose top bit is `stepped`, and its ballots. The
+  format never falls along a log. From format 5 its doubt about the time may follow, in milliseconds. That is left out, of the digest too,
+  if it is zero.

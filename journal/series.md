@@ -84,3 +84,27 @@ A series of 100 dates and 6 million places moved twice at 30,000 requests a seco
 - Adding the dates' totals to `Availability` changed the digest that replicas compare, since that encoded the whole struct. Running one random sale against both releases found it, and `Format5` now keeps that sale's checksum.
 - The first commit was checked with a test that crashed before it printed anything, and its silence was taken for a pass.
 - Two rules for restores looked a date up by its own ID, or compared IDs by age. Reading the code found both.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Reads (command; answer).* `ReadSeat`: For operators: the seat's state, and its buyer with the hold and deadline, or the order and
+  reference. A part of a package shows the series' hold, or the date's order. `unknown_seat` if there is none.
+- *Selling a tour.* A date with other decimals than the series' is `invalid`.
+- *Selling a tour.* Its availability has each live date's totals, and their sum. Reads also show the dates' names, while writes, exports and
+  the feed have only their IDs.
+- *Selling a tour.* Pausing it pauses every date, though only its own feed says so. Its opening and closing times apply only to packages.
+  Archive the dates first. An archived date's tickets stop counting against the limit, and its live packages are released. The series keeps
+  its manifest, so that a package's retry gets its answer.
+- *Packages.* Refund the series' order to refund every live date's, or refund a date's order alone. Only the dates' orders show which
+  tickets were passed on.
+- *Changing an order.* A reference and a payload go to the first new order. As in a refund, a standing count is a running total: all that
+  the order will have refunded, or passed on.
+- *Changing an order.* A hold that `replaces` an order may pass the limits by that order's places. The change then counts the net gain, and
+  a plain purchase is refused while the buyer is over a limit. The buyer who gets tickets must be within the limits too. Other refusals are
+  `not_in_order` for places that the order no longer has or a standing count that adds nothing, `other_buyer`, and `too_many` past 256
+  orders in a package.
+- *Changing an order.* To keep returned seats out of the general sale, make a channel with `event set-aside --allow-empty`, and name it in
+  refunds and changes. The freed seats join it, and the manifest lists them from its next revision.
+- *Changing an order.* Standing places return to where they came from. A series has no channels, so name one in each date's refund.

@@ -15,3 +15,9 @@ its own. The usual reason for a rejoin is damage, so the log is salvaged frame b
 The cost of the rule chosen: a replica that rejoins after it logged requests which never committed keeps that folder, since it cannot tell them
 from lost sales. That gets a line in its log. Only committed entries make `status` warn. Entries of format 1 have no chain, and are compared by
 index alone. The comparison reads the set-aside log once, in the background.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Set-aside files.* If it has a file that no replica wrote, move that away and restart the replica.

@@ -82,3 +82,27 @@ If group 0 has lost all 100,000 listings, it takes 216 steps and 0.66 s.
 - A ruling is final. If a settler finds no copy, or only an old one, and a later loss brings a newer copy back, that copy is dropped: the operator may have acted on the report.
 - If group 0 loses a bequest, it loses the stored refusals in it, and an event that the retired group archived can come back from an older copy.
 - The seeds do not run the real `Recoverer`, whose simulator has one group. Tests on real processes join the two.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *After a loss (in the lost part; now; what to do).* Group 0 listed it: It sells, under the name `unnamed-ID`: Rename it. Until then a new
+  event with its manifest gets `placed_otherwise`, since that may be a retry.
+- *Settling after a loss.* `recover` marks a state that may lack entries as **unsettled**. Such a group puts off all but `Locate`,
+  `ReadGroup` and the steps below, which a **settler** beside its leader sends. If one fails, it begins again. Step: Log: Effect. `Bar`:
+  Every group's: Records each group's last loss, and ends unfrozen moves to those groups. `ReadStakes`: Every group's: Gives a page of its
+  **stakes**: its copies, its forwarding records, and the catalogue's entries. `Bar`: Every group's: Shows that no group has had a loss,
+  settled, closed or joined during the reading. `Report`: Its own: Keeps the findings for the operator. `Revive`: The new home's: Starts the
+  newest whole copy, or archives an event that has none, unless that stake has changed. `Redirect`: Its own: Drops its copies of events that
+  are elsewhere, and forwards. `Relist`: Group 0's: Makes the catalogue agree. `Reopen`: Its own: Makes its epochs and numbers leap, and
+  sells.
+- *Settling after a loss.* Every step names the losses that its sender knew of. One from before its own group's loss gets no answer, nor
+  does one that reaches a group's earlier generation. So after the bars no event enters or leaves an unsettled group. If an event lives
+  elsewhere, the group that had it then keeps a record with a higher epoch than any that names the unsettled one, however it moves during
+  the reading. Otherwise all its copies stand still, and only a `Revive` can start one. Two settlers choose the same copy, unless it has
+  been dropped or started between their readings. Then the late `Revive` is refused, as is any ruling from before another loss.
+- *Settling after a loss.* Group 0's loss records how many groups the operator's cluster file lists, so a settler with an older file waits.
+  It also names the serial numbers that it may have given out. No group creates such an event afterwards, since a retry would create it
+  again under another ID.
+- *Identifiers.* Only the IDs of series and dates can fall short, and only from the second restore on.

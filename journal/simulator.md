@@ -135,3 +135,23 @@ three jobs of 5 minutes, which is shallow.
 
 Seeds 2,000,001 to 2,100,000 pass. So do 10,000 from 2,200,001 with `--narrow-links`, and 10,000 from
 2,300,001 with `--slow-syncs 150`.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *The simulator and the fuzzers.* A seed draws three or five replicas, a few clients and tiny limits, so that a few hundred calls bring
+  trims and snapshots. In odd seeds a machine whose process is down refuses datagrams, and in even ones it is silent. The seed then injects
+  faults into the network, processes, clocks and disks, while operators run the real `replace`, two at once or cut short, and clients die or
+  reuse IDs. Last it heals everything, and every call must end. These flags add to that:
+- *The simulator and the fuzzers (flag; adds).* `--copies`: Files that are copied to a new host, which rejoins. With `--host-changes`, old
+  hosts start again. `--upgrade`: Mixed releases, and the switch. Odd seeds begin in format 3, and even ones in format 5, unless you add
+  `--from-format N`.
+- *The simulator and the fuzzers (flag; adds).* `--losses`: Groups, also group 0 and several at once, lose the ends of their logs and
+  settle, while events move and are created, amended and archived. Old machines may run on. `--replicas 1` gives groups of one. `--lists`:
+  Waiting lists and frozen holds, amid moves, backups and restores. By turns, seeds add the switch from format 5, a series, clocks' steps or
+  a tour.
+- *Fuzzers.* `datagram_fuzzer` edits a live group's messages. Nothing from a client may break an invariant, although a false message from a
+  replica may.
+- *Fuzzers.* `log_fuzzer` damages the log's files. A start must find exactly what was written, or distrust the disk. Damage to both log and
+  mark may cost the last two syncs.

@@ -47,3 +47,18 @@ The page's p50 was 44 to 70 ms. The callers' median was 98 ms, of which 46% was 
 ## What it still misses
 
 Waits leave out the network and the caller's queue, and sheds leave out a gateway's own refusals. The page says so. A group that clients cannot reach shows only as a rate that falls.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *The box office page.* Click seats on the map, or type a name such as `Stalls A 7` in *Find a seat*, in the digits of any script. To take
+  a seat out, click it again, or choose it in that list. Type the customer's `buyer` number, so that the limit also counts what they bought
+  on your site. Other text, such as an e-mail address, is put in lower case and stands for
+- *The box office page.* If someone else changes the seats, the prices or the hold meanwhile, the page updates the basket and says so. If
+  the hold was cut during the purchase, or was bought elsewhere or perhaps by a copy of the tab, the page shows the order in red. Check that
+  order before you charge.
+- *The box office page.* Each event has its own basket, which survives a reload and the Back button. If an answer does not come, the page
+  says that the outcome is unknown, and retries until it is known. "The ticket servers are not answering" means that the event's group has
+  no majority. A hold stands still meanwhile, so its countdown stops too. If the gateway cannot be reached, the countdown goes on, since the
+  hold may. "The list of events may be out of date" does not by itself stop the sale.

@@ -103,3 +103,43 @@ Some factors in it have no name. 74 of the 285 are in `wire`, mostly limits and 
 | 57, a narrow leader in a group of three | Gone. Only the heir must be fit, and a slow disk is no delay |
 | 61, hiccups | Gone for hiccups of 40 to 60 ms in the simulator: 60 of them cut no window. Rests during a long checkpoint stay |
 | 45, 58, 60 and 69 | Not tried with this change. All lie in the disk's estimate of its own rate, where [every other rule](bugs/hiccups-pass-for-a-full-disk.md) let a full disk fall silent |
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Overload.* While the group is past its capacity, a waiting call is shed after about 50 ms, or about a second if the load is light. After
+  a stall it may wait that much longer. Purchases, and operators' calls that move events or keep a backup going, go first and are not shed
+  for waiting. Events then take turns, so a rush for one sheds only its own calls. Releases, `LeaveList` and `ReadOffers` go before other
+  calls. `ReadListEntry` goes last, as do holds whose event has just refused most of this client's. A shed hold says nothing of the seats.
+  While the group's disks cannot keep up with reads of old orders or changes, those reads are shed after about 100 ms. Other calls go on,
+  and urgent reads wait.
+- *Pace.* A grant is a lease: without a leader a client may send only a small reserve, and in silence only probes. Each body says when its
+  last caller gives up, and the leader drops it after that.
+- *The window (what only looks like an overload; how the leader tells).* The backlog after a fault: It counts its **arrears**: how far the
+  group has fallen behind its own usual rate. A rush adds none. Calls may wait that much longer. A longer path, or machines that are short
+  of processors: A delay that cuts of the window fail to shorten is the **floor**, and only the rest is a queue. A hiccup: A queue of under
+  50 ms counts once it has stood for 25 ms, unless there are relays or calls are being shed. A busy machine under a **light** load, of less
+  than 4 MiB and 2,000 bodies a second: Calls may wait a second, a hiccup may last 100 ms, and the window leaves room for slow syncs.
+- *The window.* While no replica has a standing queue, the group has **room**, and spends it on shorter waits. The gaps between a client's
+  bodies and between entries are then halved, and shorter still while bodies keep 12 KiB. They grow back well before the window is cut, and
+  when a quorum waits for processors.
+- *The window.* Past the capacity, each event's waiting calls have their own lanes in a client, which take turns (`channel/lanes.h`). Calls
+  are shed from the long lanes of the lowest rank, so one event's rush costs only its own calls. Each body tells how many calls were shed,
+  and from format 6 the event of one of them, drawn at random (`wire/shed.h`). Events share a client's window, and not the group: a client
+  that serves only a quiet event gets the same window as one that serves only a rush.
+- *A replica that lags.* Each replica reports its **delay**: how long datagrams have waited on their way into it, in the last tenth of a
+  second. A replica whose work waits longer than its peers' gives it up (`pace/lags.h`):
+- *A replica that lags (it gives up; when).* Extras: Its share goes by the inverse square of its delay, its sync and its lag behind the
+  commit. The leader takes a fifth less, since every request waits for it. Replies: Its delay is over twice the quorum's, and the group has
+  room. The lead: That has lasted for 0.6 s. Under a light load it takes 1.8 s, in which clients are held back. The soundest follower takes
+  over, and stays for at least 5 s.
+- *A replica that lags.* While the group has room and a replica stalls, each extra gets a fourth keeper. If a quorum stalls, standbys also
+  answer at once. Before format 6 only a standing queue counts as delay. A leader also hands over if its log stays full, or if it hears
+  clients only through followers (`pace/lead.h`).
+- *The cluster file and its settings (setting; default; meaning).* `entry_gap_us`: 300: The least time between log entries. It grows up to
+  twelvefold with the load.
+- *The cluster file and its settings (setting; default; meaning).* `bodies_per_s`: 8000: The rate of batches that a group's clients share,
+  and two to four times that while no replica has a queue. Lower it where datagrams are costly.
+- *The cluster file and its settings (setting; default; meaning).* `warm_bytes`: 1792 MiB: Memory touched at the start, so that a sale does
+  not wait for it. At most a quarter of the machine's or container's.

@@ -42,3 +42,16 @@ remove the second write. It was not built: a segment mixes events, so archiving 
 
 **A wrong guess.** The work began as a cure for write amplification. The largest gain was in reading: an export now takes a run
 in one read.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Checkpoints.* A busy event's payloads bypass RocksDB, so that they are written only once and archiving can just delete them. If a
+  checkpoint has 64 KiB of them, they go to the event's own **payload files** of about 16 MiB (`NUMBER.vol`; the code calls them volumes).
+  The rest of an archived event's space comes back when RocksDB's live data is rewritten, which waits until there is room for a second copy.
+- *Checkpoints.* In `DATA/state`, the folder with the highest number is the state. `staged/` holds an incoming snapshot and `spill/` holds
+  spilled entries, and a start removes both.
+- *Format, version 3.* A key of the byte 2, an event and an order number lists the payloads up to that order: their file, offset and first
+  number, and twice each one's size, plus one if it is erased. In a payload file, each payload is followed by its XXH3, seeded with the
+  event and the number, and zeros pad each checkpoint's part to 4 KiB.

@@ -56,3 +56,14 @@ With the new commands, the third case of the old known issue 75 still sold a sea
 
 A segment keeps some blocks past its end, so that a copy over it shows. If the file had such blocks already, the replica took them for its own. On XFS they can be a guess of the file system's, which it frees after five minutes, and all replicas then exited.
 The replica now asks once for each file. On a real XFS, with the freeing forced, 0.4.0 lost three replicas of three within 6 s, and this release none.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *After a reboot.* That takes four replicas of five, or all of three. A rejoining replica does not count. The first start after an upgrade
+  or a restore can wait in the same way.
+- *After a reboot.* It lasts until the next reboot. A replica refuses it if it has no vote, or if a peer has shown its disk to be old.
+  Recover the group then.
+- *Probation.* A `vouch` gives it the proof at once. The replica takes that only while it says that it waits for witnesses, and never after
+  a peer has overturned its proof, which it remembers until it has caught up.

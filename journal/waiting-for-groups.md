@@ -23,3 +23,16 @@ Dates exposed a second gap. The router reports a move under the series' ID, and 
 ## Dates' names
 
 Only the catalogue has names, and they can change. Putting them into every answer would have made a retry's bytes differ after a rename, and every sale of a series depend on group 0. Echoing the name that the caller gave fails too, since a retry may give the ID. So only reads show names. They come from a copy that lasts a second, and are left out while group 0 is silent.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Running a gateway (limit; default).* Calls that wait for a group which has not answered for 100 ms: Three quarters of what other groups
+  leave of those connections and of the sales' memory, and half of what they leave of the open requests. Public maps get a third of that.
+  More get 429. Sales and reads for one group that answers, in batches or over HTTP/2: The same, and a sixth more for calls on an existing
+  hold.
+- *Creating an event.* If you name a group that is down, waiting or being drained, you get `group_closed`. From format 5, only what your own
+  client finds decides that. While any group is down, a creation takes a second longer.
+- *Managing events.* Large creations reach a group a few at a time, so that its other events go on selling. While a creation waits for its
+  turn, its timeout counts from the group's last answer to another. `archive_event` also undoes a creation that was cut short.

@@ -84,3 +84,46 @@ So it is a new result from format 6, and the runbook's demand to upgrade gateway
 ## Who has a seat
 
 An index that the sale keeps would cost every hold. Instead the first question builds one on the replica that answers, and later ones add only the new holds and orders.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Holding.* From format 6, `sold_out` comes as `SoldOut` if its `may_return` is above 0. That counts the seats of the section and tier
+  asked for, or the places of the pool if that refused, which are held now in any channel. A package's refusal has no count.
+- *Freezing holds.* Meanwhile holds are granted, extended, bought and released as usual, and none expires. Each keeps the time that it has
+  left, so reads show deadlines that move with the clock.
+- *Freezing holds.* The feed shows the freeze as `returned` with 0 ms. The live holds then **catch up** with the clock before each hold is
+  granted, at each `Extend` of a live hold, and at the thaw. That adds a `returned` with the time since the freeze or the last catching up,
+  less any that an outage or a move has returned. If that is negative, it is a `rewound`. It is left out if it is 0 or no hold is live,
+  except at the thaw, which then shows 0 ms. It comes before the request's other changes. A series and each date catch up by themselves, and
+  a package counts in all that it has a part in. A date that is created in a frozen series begins with the 0 ms.
+- *Using a hold.* From format 6 that cap is the higher of the one that it was granted with and the present one, which for a package is the
+  series'. The hold lives for at least the answer's `expires_in_ms` (over HTTP, `expires_at` less `time`), so extend it just before you
+  charge, and charge only if that is enough.
+- *Joining and leaving (`joinlist` gives; when).* `invalid`: It asks for nothing, for over 62 seats or 256 standing places, or for standing
+  places with any field for seats. `unknown_seat`: The event lacks its section, tier or pool. `cancelled`, `closed`: As for a hold.
+  `no_seats`: The section and tier have no seats at all. The entry as it is: The buyer is waiting for exactly this. A pool with a count of 0
+  is ignored.
+- *The order.* Entries from before the draw come first, by ascending **lot** and then by buyer.
+- *The order.* Nobody chooses the secret. It follows from `service.key`, the event and the list's time of creation, so only those who have
+  that key, a replica's disk or a backup can know it early. A restore from before the draw keeps it, so if it is already public, admit no
+  joins until the draw. Among offers for the same request, those from the draw must ascend by lot.
+- *The order.* A waiting entry's `position` is 0 before the draw. JSON, where `position` is the log's, calls it `place_in_line` and leaves
+  out a 0. After the draw it is 1 plus the waiting entries ahead, whatever they ask for. For an entry from the draw, it also counts those
+  behind whose lots begin with the same three hex digits, which is one entry in 4,096.
+- *Offers.* So places that come free singly go to smaller requests, and a bot can keep a pair for ever by releasing and retaking one seat at
+  a time. Let buyers release only whole holds, and limit how often they join again.
+- *Offers.* Time that ages no hold has no rounds: after a gap, a step back or a move, the next round is 1 ms after the time at which that
+  ended. A standby has none.
+- *Offers.* That goes for named seats, exchanges and packages too, and also while the cap or the rounds keep the entry waiting. Channels'
+  places are never offered, and their holds are not affected.
+- *The stream of offers.* `ReadOffers` gives up to 1,000 offers after a cursor, oldest first. Go on from the page's `next`, or begin at
+  `ReadList`'s `cursor`, which is the last offer's. An offer's cursor is its `hold_number` in the feed, and every offer is kept until the
+  event is archived. Each has its buyer, its hold's ID and its present state. While it is live, it also has its places, price and deadline.
+- *The stream of offers.* A cursor other than 0 that is no hold's number gives `cursor_too_old`, as does one that a restore has lost. Read
+  again from 0 then, and skip the offers that you know. After a restore, buyers whose offers were lost are in line again.
+- *Costs.* An entry takes under 64 bytes of memory. Each further offer to the same buyer takes 16, and each distinct request up to 300.
+  While a list makes offers at its full rate, it takes about 2% of its group's apply thread, so spread dozens that open together over
+  several groups. A start or a move replays every join and offer that the list has seen. `build/bin/list_speed BUYERS` times each phase.
+- *Who owns an event.* A waiting list has a journal of its own and no image, since joins must not show in the feed.

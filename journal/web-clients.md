@@ -78,3 +78,25 @@ callgrind counted 354.3 to 354.7 million instructions with those flags and 354.5
 
 The first fault test compared each event's cursor with the number of calls, and found one change too many. A move adds the change `returned`.
 The test now counts the feed's changes by kind, and allows only that kind beyond the calls.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Selling from TypeScript or Python.* Pip builds in the folder that it is given, hence the copy. It also installs the HTTP library h11.
+  Without a package index, install that, setuptools and wheel first, and add `--no-build-isolation`.
+- *Selling from TypeScript or Python.* In JavaScript, give large IDs as strings or bigints. Answers have them as strings, and any other
+  number from 2^53 up as a bigint. An `undefined` field counts as absent, and a function or symbol is `invalid`.
+- *Outcomes and keys.* Once a try's outcome is unknown, only the group's own answer settles it. If an answer is lost and the retry meets a
+  revoked token, you get `Unknown` with the code `unauthorized`.
+- *Outcomes and keys.* The client's own keys are the cheapest to store. Forks and clones never share them between different calls.
+- *Outcomes and keys.* The client cannot know where your key has been, so without an answer such a call is always `Unknown`. So is an
+  archiving, which has no key and is safe to repeat.
+- *Outcomes and keys.* New calls fail in the same way while 64 MiB are open. Calls about an existing hold, such as purchases, get twice that
+  room and all their retries. `payload_damaged` is never retried.
+- *Gateways.* The client picks its least busy gateway. If one fails, is full, or is silent for 6 s or half the timeout, calls avoid it until
+  it answers `/healthz`.
+- *Gateways.* The client learns each event's group from the answers, also after a move. If a whole list is down, it uses the others.
+- *Maps and feeds.* `followOffers` does the same for a waiting list. All resume through another gateway, without a gap or a repeat. The map
+  is read again when the event is amended or the reader falls too far behind. They throw `NotDone` if the feed is refused, or cannot be
+  resumed within the timeout. Closing the client ends them.

@@ -27,3 +27,10 @@ All 25 replicas and the load shared two cores of a busy machine, with the data i
 | 20,000 | 300 and 295 ms | 3,904 and 872 | 90, with a median wait of 3.5 s |
 
 At 10,000, a zone's return alone shed 0, 187 and 103, and took 1.3 to 1.5 s. We suspect the nine starts on cores that were already full, but did not take that cause away.
+
+## Details that the manual leaves out
+
+As they stood at 66795804.
+
+- *Zones (exit code; meaning).* 0: Each of their groups keeps a ready majority, which also lets them return from a reboot. 2: A group would
+  have no replica to spare, and one of the rest keeps no proof. Its restart would stop sales until the others return. 3: Sales would stop.
