@@ -835,6 +835,31 @@ TEST_P(HoldTime, StillStandsStillInAShortGapAfterACommitThatNobodyRecalls) {
   EXPECT_GT(true_gain() / 1ms, 2000);
 }
 
+// The clocks go back by a little more than the outage lasts, so log time waits for them while
+// commits flow again. The entry that finds them ahead is an ordinary one, whoever logs it.
+TEST_P(HoldTime, PassesAtOnceAfterAnOutageThatTheClocksHid) {
+  hold();
+  load(100);
+  const auto deadline = [&] {
+    return std::get<api::HoldInfo>(result_of(send(api::ReadHold{hold_}))).deadline;
+  };
+  const UnixMs first = deadline();
+  Duration error{};
+  for (const bool leader_dies : {false, true}) {
+    for (const ReplicaId id : world->all()) node(id).paces().log.hung = true;
+    wait(40ms);
+    for (const ReplicaId id : world->all()) node(id).pause();
+    set_clocks(world->all(), error -= 8s);
+    wait(7s);
+    for (const ReplicaId id : world->all()) node(id).paces().log.hung = false;
+    for (const ReplicaId id : world->all()) node(id).resume();
+    wait(940ms);  // The clocks catch up with the log before a further election could end.
+    if (leader_dies) node(leader_among(world->all())).kill();
+    wait(3s);
+    EXPECT_EQ(deadline(), first) << leader_dies;
+  }
+}
+
 TEST_P(HoldTime, PassesInAShortHang) {
   hold();
   load(100);

@@ -1,7 +1,7 @@
 // A hold ages only while its group commits. See journal/bugs/hung-disks-age-holds.md.
 #pragma once
 
-#include "tessera/replication/peers/clocks.h"
+#include "tessera/replication/peers/roster.h"
 
 namespace tessera::consensus {
 
@@ -47,6 +47,13 @@ class CommitWatch {
   }
   // For a log's watch: some leader has logged another time, and has ended any outage before it.
   void note_new_time() { outage_ = false; }
+  // Call it at each turn, after `note`. If the clocks have gone back by more than an outage lasted,
+  // log time waits for them, and none of the outage is left to flag. `last` is the log's time.
+  void note_clocks(const peers::Roster& roster, UnixMs last) {
+    if (!outage_) return;
+    const std::optional<peers::Reading> clocks = roster.time();
+    if (clocks && clocks->time + clocks->doubt_ms <= last) outage_ = false;
+  }
   // Whether to order nothing for now. An entry would age the holds whenever it committed, though
   // nobody could pay meanwhile. `usual` is how long the last commit took, or zero if none has come.
   [[nodiscard]] bool stalled(Instant now, Duration usual) const {

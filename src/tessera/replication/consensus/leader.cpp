@@ -330,6 +330,7 @@ bool Leader::disk_is_stuck() const {
 
 void Leader::time_commits() {
   watch_.note(parts_.context.now, parts_.context.commit, parts_.log.last());
+  watch_.note_clocks(parts_.roster, parts_.log.last_time());
   // The last commit may have waited for a fault, and a leader whose disk is stuck orders no more.
   const Duration timeout = parts_.context.settings.election_timeout;
   if (!timed_ && commit_time_ > timeout && parts_.roster.lag(parts_.context.id) > timeout &&

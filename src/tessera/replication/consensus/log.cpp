@@ -259,9 +259,10 @@ void RaftLog::save_solid() {
   if (has_news()) write_vote();
 }
 
-void RaftLog::poll() {
+void RaftLog::poll(const peers::Roster& roster) {
   watch_.note(context_.now, context_.commit, last());
   if (std::exchange(watched_time_, last_time()) != last_time()) watch_.note_new_time();
+  watch_.note_clocks(roster, last_time());
   // Under load an entry's sync takes it along first.
   if (!unsynced_.empty() || !has_news()) return;
   const Duration patience = context_.commit == last() ? 0us : kStuckTailPatience;

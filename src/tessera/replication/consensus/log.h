@@ -137,7 +137,7 @@ class RaftLog {
   // them along.
   void save_solid();
   // Does so soon after the last entry too. After a power cut, only that shows what was answered.
-  void poll();
+  void poll(const peers::Roster& roster);
   // Whether the last entry was followed by an outage, for the next leader to flag.
   [[nodiscard]] const CommitWatch& watch() const { return watch_; }
   void save_vote(const wire::StoredVote& vote);

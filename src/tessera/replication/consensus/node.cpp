@@ -424,7 +424,7 @@ void Node::poll_probation() {
 }
 
 void Node::poll() {
-  parts_.log.poll();
+  parts_.log.poll(parts_.roster);
   stays_.poll();
   if (leader() == nullptr) poll_election();
   if (leader() != nullptr) {
