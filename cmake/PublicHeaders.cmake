@@ -3,7 +3,7 @@
 file(GLOB public_headers CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src/tessera
      ${PROJECT_SOURCE_DIR}/src/tessera/tickets/api/*.h)
 list(APPEND public_headers host/client/client.h host/client/embedded_client.h host/client/options.h
-     host/client/request.h host/net/poll.h)
+     host/client/offers.h host/client/request.h host/net/poll.h)
 
 foreach(header IN LISTS public_headers)
   string(REGEX MATCH "[^/]+/[^/]+$" short ${header})
