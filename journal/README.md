@@ -141,6 +141,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Who gives way at a full gateway, over HTTP/2 and in batches | [ranks-in-http2-and-batches](ranks-in-http2-and-batches.md) |
 | Which calls may wait for a silent group | [waiting-for-groups](waiting-for-groups.md) |
 | How the operator's screen learns that a group stalls | [the-operators-screen](the-operators-screen.md) |
+| How a waiting list keeps seats from a bot that retakes them singly | [awaited-places](awaited-places.md) |
 | How a shop hears of offers, and charges | [doors-to-the-waiting-list](doors-to-the-waiting-list.md) |
 | How keys are rotated, and how tokens get scopes | [keys-and-tokens](keys-and-tokens.md) |
 

@@ -35,7 +35,7 @@ No wrong answer of the inventory's. Three things that the manual did not say, an
 
 About one in 500 of the seeds with steps of the clocks fails another check, the oracle's `log time` (9734 and 10264, while timing was as it was then). No list is involved.
 A group is paused for 7 s while all clocks go back by 8 s. Log time then waits for the clocks while commits flow, and the leader keeps the outage's flag for the first entry with a later time.
-That entry let holds stand still for 14 and 114 ms. It is known issue 106. The oracle was left as it is.
+That entry let holds stand still for 14 and 114 ms. The oracle was left as it is, and [the leader was mended](bugs/outage-that-the-clocks-hid.md).
 
 ## The workload
 
@@ -49,7 +49,8 @@ too, and the file opens after 25 s. An operator must likewise leave people time 
 
 `sold_out` and `Extend` answer differently from format 6 on, and no answer names its format. The
 check is told whether any group began in an older one. Only then does it accept both, and only for
-an event without a list.
+an event that has not yet given an answer which only format 6 has: a `sold_out` with a count, or a list's or a freeze's. An event never goes back, since it moves only between groups of one format.
+The moment of the switch itself is in no answer, so a group that gave only the old answers after it would still pass an upgrade run. Any other run catches that.
 
 ## Leaps after an accepted loss
 

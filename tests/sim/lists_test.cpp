@@ -8,8 +8,12 @@ namespace tessera::sim {
 namespace {
 
 TEST(ListSeeds, PassAmidMovesBackupsAndTheSwitch) {
+  reached_marks().clear();
   for (uint64_t seed = 1; seed <= 30; ++seed)
     EXPECT_EQ(run_list_seed(seed).violation, std::nullopt) << seed;
+  const auto reached = [](std::string_view mark) { return reached_marks().contains(mark); };
+  EXPECT_TRUE(reached("a direct hold asks for an awaited place"));
+  EXPECT_TRUE(reached("a second offer waits for an earlier entry"));
 }
 
 TEST(ListSeeds, ThoseThatOnceFailedPass) {
@@ -29,7 +33,7 @@ TEST_P(PlantedListBug, IsCaught) {
 
 INSTANTIATE_TEST_SUITE_P(Lists, PlantedListBug,
                          testing::Values("list_out_of_turn", "list_cap_ignored", "hold_jumps_list",
-                                         "frozen_hold_expires"));
+                                         "awaited_seat_retaken", "frozen_hold_expires"));
 
 }  // namespace
 }  // namespace tessera::sim

@@ -163,7 +163,8 @@ void Audience::follow_with_change(const Attempt& answered) {
 void Audience::follow_list(const Attempt& answered) {
   const api::EventId event = answered.operation->scope;
   const api::Result result = decode<api::Result>(answered.result).value();
-  for (const api::Command& next : list_shoppers_[event].learn(result, random_)) {
+  const api::Command command = decode<api::Command>(answered.operation->command).value();
+  for (const api::Command& next : list_shoppers_[event].learn(command, result, random_)) {
     if (buying_) call_later(random_.skewed(0ms, 300ms), event, next);
   }
   const auto* page = std::get_if<api::OfferPage>(&result);

@@ -14,6 +14,34 @@ api::Wanted draw_wanted(Random& random) {
   return {best};
 }
 
+// A bot tries to keep places from those who want several. It gives them up one at a time, and asks
+// for each again under one of its names: directly, or by joining the list for a single place.
+constexpr uint64_t kBotNames = 3;
+
+api::Command give_up_one(api::HoldId hold, const api::Places& places) {
+  if (places.seats.empty()) return api::Release{hold, api::Places{{}, {places.standing.pool, 1}}};
+  return api::Release{hold, api::Places{{{places.seats.front().first, 1}}}};
+}
+
+std::optional<api::Command> next_of_bot(const api::Command& command, const api::Result& result,
+                                        Random& random) {
+  const auto* held = std::get_if<api::Held>(&result);
+  const auto is_bots = [](const auto& one) {
+    if constexpr (requires { one.buyer; }) return one.buyer > kFans;
+    return false;
+  };
+  if (held != nullptr && std::visit(is_bots, command)) return give_up_one(held->hold, held->places);
+  const auto* release = std::get_if<api::Release>(&command);
+  if (release == nullptr || !release->part || status_of(result) != api::Status::kOk)
+    return std::nullopt;
+  const api::BuyerId name = kFans + random.between(1, kBotNames);
+  const auto& [seats, standing] = *release->part;
+  if (random.chance(0.5))
+    return api::JoinList{name, seats.empty() ? api::Wanted{{}, standing} : api::Wanted{{1}}};
+  if (seats.empty()) return api::HoldStanding{name, standing};
+  return api::HoldSeats{name, seats};
+}
+
 }  // namespace
 
 api::Command ListShoppers::next_command(Random& random) {
@@ -34,9 +62,11 @@ api::Command ListShoppers::next_command(Random& random) {
   return api::Resume{};
 }
 
-std::vector<api::Command> ListShoppers::learn(const api::Result& result, Random& random) {
+std::vector<api::Command> ListShoppers::learn(const api::Command& command,
+                                              const api::Result& result, Random& random) {
   has_list_ |= std::holds_alternative<api::ListInfo>(result);
   std::vector<api::Command> next;
+  if (auto of_bot = next_of_bot(command, result, random)) next.push_back(std::move(*of_bot));
   if (const auto* bought = std::get_if<api::Purchased>(&result); bought && random.chance(0.3))
     next.emplace_back(api::Refund{bought->order});
   const auto* page = std::get_if<api::OfferPage>(&result);
@@ -44,11 +74,13 @@ std::vector<api::Command> ListShoppers::learn(const api::Result& result, Random&
   for (const api::Offer& offer : page->offers) {
     if (offer.hold_number <= cursor_) continue;
     cursor_ = offer.hold_number;
-    const uint64_t choice = random.below(10);
+    const uint64_t choice = offer.buyer > kFans ? 8 : random.below(10);
     if (choice < 5) next.emplace_back(api::Purchase{offer.hold});
     if (choice == 5) next.emplace_back(api::Release{offer.hold});
     if (choice == 6) next.emplace_back(api::LeaveList{offer.buyer});
     if (choice == 7) next.emplace_back(api::Extend{offer.hold, random.between(1, 5000)});
+    if (choice == 8 && offer.state == api::EntryState::kOffered)
+      next.push_back(give_up_one(offer.hold, offer.places));
   }
   return next;
 }

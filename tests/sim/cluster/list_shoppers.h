@@ -9,8 +9,9 @@ namespace tessera::sim {
 class ListShoppers {
  public:
   api::Command next_command(Random& random);
-  // Returns what buyers do next: with offers that are new to it, or with an order.
-  std::vector<api::Command> learn(const api::Result& result, Random& random);
+  // Returns what buyers do next: with offers that are new to it, with an order, or as a bot.
+  std::vector<api::Command> learn(const api::Command& command, const api::Result& result,
+                                  Random& random);
 
   [[nodiscard]] bool has_list() const { return has_list_; }
   // Of the last offer that it has seen.

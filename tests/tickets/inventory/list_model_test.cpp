@@ -62,6 +62,30 @@ std::optional<Places> places_for(const Wanted& wanted, const SeatMap& map) {
   return Places{runs_of(free)};
 }
 
+// It looks for the places in a copy of the map in which the holds have ended.
+bool awaits(const Wanted& wanted, const Places& places, const SeatMap& map) {
+  if (places_for(wanted, map)) return false;
+  if (wanted.standing.count > 0) {
+    return places.standing.count > 0 &&
+           map.pools[0].free + map.pools[0].held >= wanted.standing.count;
+  }
+  return std::ranges::any_of(numbers_of(places.seats), [&](SeatNumber sought) {
+    if (!covers(wanted.best, sought)) return false;
+    SeatMap later = map;
+    for (SeatNumber seat = 0; seat < map.seat_count; ++seat) {
+      // A party that sits together must have this very seat, so it cannot use those far from it.
+      const bool is_near = seat / kRowSeats == sought / kRowSeats &&
+                           std::max(seat, sought) - std::min(seat, sought) < wanted.best.count;
+      const bool is_free =
+          state_of(map, seat) <= SeatState::kHeld && (is_near || wanted.best.allow_split);
+      later.states[seat / 4] &= ~(3 << seat % 4 * 2);
+      later.states[seat / 4] |= static_cast<int>(is_free ? SeatState::kFree : SeatState::kSold)
+                                << seat % 4 * 2;
+    }
+    return places_for(wanted, later).has_value();
+  });
+}
+
 Command hold_for(BuyerId buyer, const Wanted& wanted) {
   if (wanted.standing.count > 0) return HoldStanding{buyer, wanted.standing};
   const auto [count, section, tier, allow_split] = wanted.best;
@@ -106,6 +130,7 @@ class ListSale {
 
   std::map<Status, int> refusals;
   std::map<EntryState, int> states;
+  int second_offers_put_off = 0;
 
  private:
   struct Waiter {
@@ -220,13 +245,28 @@ class ListSale {
     EXPECT_EQ(result, Result(shown(id, list, *waiter)));
   }
 
+  bool fits(List& list, const Waiter& waiter, const SeatMap& map) {
+    const std::optional<Places> places = places_for(waiter.shown.wanted, map);
+    if (!places) return false;
+    const BuyerId buyer = waiter.shown.buyer;
+    if (std::ranges::count(list.offers, buyer, &std::pair<BuyerId, HoldId>::first) == 0)
+      return true;
+    for (const Waiter* ahead : waiting_in(list)) {
+      if (ahead == &waiter) return true;
+      if (awaits(ahead->shown.wanted, *places, map)) break;
+    }
+    ++second_offers_put_off;
+    return false;
+  }
+
   bool is_wanted(EventId id, List& list, const std::optional<Places>& places) {
     if (!places || twin_.get<Availability>(ReadAvailability{}, id).sale != SaleState::kOpen)
       return false;
     const auto map = twin_.get<SeatMap>(ReadSeatMap{}, id);
     return std::ranges::any_of(waiting_in(list), [&](const Waiter* waiter) {
       const Wanted& wanted = waiter->shown.wanted;
-      if (!places_for(wanted, map)) return false;
+      if (awaits(wanted, *places, map)) return true;
+      if (!fits(list, *waiter, map)) return false;
       if (wanted.standing.count > 0) return places->standing.count > 0;
       return std::ranges::any_of(numbers_of(places->seats),
                                  [&](SeatNumber seat) { return covers(wanted.best, seat); });
@@ -312,8 +352,8 @@ class ListSale {
          ++taken) {
       const auto map = twin_.get<SeatMap>(ReadSeatMap{}, id);
       const std::vector<Waiter*> line = waiting_in(list);
-      const auto first = std::ranges::find_if(
-          line, [&](const Waiter* one) { return places_for(one->shown.wanted, map).has_value(); });
+      const auto first =
+          std::ranges::find_if(line, [&](const Waiter* one) { return fits(list, *one, map); });
       if (first == line.end()) return;
       ListEntry& entry = (*first)->shown;
       const Result result = twin_.call(hold_for(entry.buyer, entry.wanted), id);
@@ -385,6 +425,7 @@ class ListSale {
 TEST(ListModel, RandomSalesAgreeWithTheManual) {
   std::map<Status, int> refusals;
   std::map<EntryState, int> states;
+  int second_offers_put_off = 0;
   for (uint64_t seed = 0; seed < 36; ++seed) {
     ListSale sale(seed);
     for (int step = 0; step < 1200; ++step) {
@@ -394,7 +435,9 @@ TEST(ListModel, RandomSalesAgreeWithTheManual) {
     sale.compare_all();
     refusals.merge(sale.refusals);
     states.merge(sale.states);
+    second_offers_put_off += sale.second_offers_put_off;
   }
+  EXPECT_GT(second_offers_put_off, 0);
   EXPECT_EQ(states.size(), 7);
   for (const Status status : {Status::kAlreadyJoined, Status::kOverLimit, Status::kOverSeriesLimit,
                               Status::kOthersWaiting})

@@ -251,18 +251,98 @@ TEST_F(ListTest, AStandbyOffersNothingAndARestoreKnowsLostCursors) {
   EXPECT_EQ(info().cursor, again.hold_number);
 }
 
-// An entry that does not fit blocks nobody, so single seats are anybody's.
-TEST_F(ListTest, KnownIssue101ABotIsExpectedToKeepAPairByTakingItsSeatsInTurn) {
+TEST_F(ListTest, ABotCannotKeepAPairByTakingItsSeatsInTurn) {
   create(one_row(2));
   get<ListInfo>(SetList{});
-  std::array holds{hold(666, {0, 1}).hold, hold(666, {1, 1}).hold};
+  const std::array holds{hold(666, {0, 1}).hold, hold(666, {1, 1}).hold};
   join(1, 2);
-  for (SeatNumber turn = 0; turn < 10; ++turn) {
-    ASSERT_EQ(status(Release{holds.at(turn % 2)}), Status::kOk);
-    wait(300);
-    holds.at(turn % 2) = hold(666, {turn % 2, 1}).hold;
-  }
-  EXPECT_EQ(entry(1).state, EntryState::kWaiting);
+  ASSERT_EQ(status(Release{holds[0]}), Status::kOk);
+  wait(300);
+  EXPECT_EQ(status(HoldSeats{666, {{0, 1}}}), Status::kOthersWaiting);
+  EXPECT_EQ(status(HoldBest{667, 1}), Status::kOthersWaiting);
+  wait(700);
+  EXPECT_EQ(entry(1).hold.value().places, (Places{{{0, 2}}}));
+}
+
+TEST_F(ListTest, NorByJoiningForOneSeatAgainAndAgain) {
+  create(one_row(2));
+  get<ListInfo>(SetList{});
+  join(666);
+  join(667);
+  wait(1);
+  join(1, 2);
+  get<ListEntry>(LeaveList{666});
+  join(666);
+  get<ListEntry>(LeaveList{666});  // That does not make it a newcomer.
+  join(666);
+  restart();
+  wait(300);
+  EXPECT_EQ(entry(666).state, EntryState::kWaiting);
+  wait(700);
+  EXPECT_EQ(entry(1).state, EntryState::kOffered);
+  EXPECT_EQ(entry(666).state, EntryState::kWaiting);
+}
+
+TEST_F(ListTest, NorCanItKeepStandingPlacesOrSeatsThatAreApart) {
+  create(one_row(3, 0, 2));
+  get<ListInfo>(SetList{});
+  buy(hold(2, {1, 1}));
+  const HoldId kept = get<Held>(HoldSeats{666, {{0, 1}, {2, 1}}, {0, 2}}).hold;
+  get<ListEntry>(JoinList{3, {{}, {0, 2}}});
+  get<ListEntry>(JoinList{4, {{.count = 2, .allow_split = true}}});
+  ASSERT_EQ(status(Release{kept, Places{{{0, 1}}, {0, 1}}}), Status::kOk);
+  EXPECT_EQ(status(HoldSeats{666, {{0, 1}}}), Status::kOthersWaiting);
+  EXPECT_EQ(status(HoldStanding{666, {0, 1}}), Status::kOthersWaiting);
+  wait(1000);
+  EXPECT_EQ(info().live_offers, 2);
+}
+
+TEST_F(ListTest, ASeatThatNoEntryCanUseAnyMoreGoesToAnybody) {
+  create(one_row(5));
+  get<ListInfo>(SetList{});
+  const Held middle = hold(2, {1, 3});
+  join(3);
+  wait(1);
+  get<ListEntry>(LeaveList{3});
+  join(1, 2);
+  join(3);
+  wait(1);
+  EXPECT_EQ(entry(3).state, EntryState::kWaiting);
+  EXPECT_EQ(status(HoldSeats{4, {{4, 1}}}), Status::kOthersWaiting);
+  buy(middle);
+  wait(1);
+  EXPECT_EQ(entry(3).hold.value().places, (Places{{{0, 1}}}));
+  EXPECT_EQ(status(HoldSeats{4, {{4, 1}}}), Status::kOk);
+}
+
+TEST_F(ListTest, AnEntryThatAwaitsASeatHoldsUpNobodysFirstTurn) {
+  create(one_row(2));
+  get<ListInfo>(SetList{});
+  const HoldId first = hold(2, {0, 1}).hold;
+  join(3);
+  wait(1);
+  get<ListEntry>(LeaveList{3});
+  for (const auto& [buyer, seats] : {std::pair(1, 2), {3, 1}, {4, 1}}) join(buyer, seats);
+  wait(1);
+  EXPECT_EQ(entry(4).state, EntryState::kOffered);
+  EXPECT_EQ(status(Release{first}), Status::kOk);
+  get<ListEntry>(LeaveList{1});
+  wait(1);
+  EXPECT_EQ(entry(3).state, EntryState::kOffered);
+}
+
+TEST_F(ListTest, ARoomReachesAcrossTheStripsOfALongRow) {
+  create(one_row(200));
+  get<ListInfo>(SetList{});
+  buy(hold(2, {0, 40}));
+  const Held middle = hold(3, {41, 60});
+  buy(hold(4, {102, 98}));
+  join(1, kMaxParty);
+  for (const SeatNumber end : {40, 101})
+    EXPECT_EQ(status(HoldSeats{5, {{end, 1}}}), Status::kOthersWaiting);
+  ASSERT_EQ(status(Release{middle.hold, Places{{{41, 1}}}}), Status::kOk);
+  ASSERT_EQ(status_of(call(Block{{{40, 1}}, "house"})), Status::kOk);
+  EXPECT_EQ(status(HoldSeats{5, {{101, 1}}}), Status::kOk);
 }
 
 TEST_F(ListTest, KnownIssue102ARestoreIsExpectedToReopenADrawWhoseSecretIsKnown) {
@@ -293,6 +373,38 @@ TEST_F(ListTest, KnownIssue103ListsThatOpenTogetherAreExpectedToAddUpTheirRounds
   for (uint32_t number = 1; number <= kLists; ++number)
     made += get<ListInfo>(ReadList{}, event_id(number, 0)).offers;
   EXPECT_EQ(made, kLists * kEntriesPerRound);
+}
+
+TEST_F(ListTest, TheDatesOfASeriesTakeAHundredEntriesAMillisecondInAll) {
+  constexpr DateNumber kDates = 30;
+  constexpr BuyerId kFans = 15;
+  const std::array tours{series_id(1, 0), series_id(2, 0)};
+  Manifest manifest = one_row(kFans);
+  manifest.terms.opens_at = kStart + 1000;
+  for (const EventId tour : tours) {
+    create(series_manifest({}), tour);
+    for (DateNumber date = 1; date <= kDates; ++date) {
+      create(manifest, date_id(tour, date));
+      get<ListInfo>(SetList{}, date_id(tour, date));
+      for (BuyerId buyer = 0; buyer < kFans; ++buyer)
+        get<ListEntry>(JoinList{buyer, {{1}}}, date_id(tour, date));
+    }
+  }
+  const auto expect_in_each_tour = [&](uint64_t offers) {
+    for (const EventId tour : tours) {
+      uint64_t made = 0;
+      for (DateNumber date = 1; date <= kDates; ++date)
+        made += get<ListInfo>(ReadList{}, date_id(tour, date)).offers;
+      EXPECT_EQ(made, offers);
+    }
+  };
+  wait(1000);
+  expect_in_each_tour(100);
+  restart();
+  wait(3);
+  expect_in_each_tour(400);
+  wait(2);
+  expect_in_each_tour(kDates * kFans);
 }
 
 TEST_F(ListTest, ReplicasThatDifferOnlyInTheirListsFindOut) {

@@ -133,6 +133,47 @@ TEST_F(WrongList, ASoldOutThatHidesWhatIsOnlyHeld) {
   expect_caught(refused, api::SoldOut{3});
 }
 
+TEST(WrongTour, AnEleventhDateThatOffersWhileTenAreBusy) {
+  History history;
+  const api::EventId tour = api::series_id(1, 0);
+  api::Manifest manifest = api::grid_manifest(1, 1, 10);
+  manifest.terms.opens_at = history.time + 10'000;
+  const api::DrawBytes secret{};
+  api::ListInfo info{.commitment = api::commitment_to(secret)};
+  history.add(api::CreateEvent{pack(api::series_manifest({}))}, Status::kOk, tour);
+  api::EventId date = 0;
+  for (api::DateNumber number = 1; number <= 11; ++number) {
+    date = api::date_id(tour, number);
+    history.add(api::CreateEvent{pack(manifest)}, Status::kOk, date);
+    history.add(api::SetList{}, info, date);
+    for (api::BuyerId buyer = 1; buyer <= 10; ++buyer) {
+      history.add(api::JoinList{buyer, {{1}}},
+                  api::ListEntry{buyer, {{1}}, EntryState::kWaiting, true}, date);
+    }
+  }
+  history.time = manifest.terms.opens_at - 10;
+  Try& first = history.add(api::ReadList{},
+                           api::ListInfo{10, 10, 0, 0, 0, 0, info.commitment, secret}, date);
+  history.time -= 9;
+  info = {10, 0, 10, 10, 0, 10, info.commitment, secret};
+  history.add(api::ReadList{}, info, date);
+  ASSERT_EQ(examples_of(history.check()), "");
+  first.result = info;
+  EXPECT_EQ(history.check().count(Flaw::kWrongAnswer), 1U);
+}
+
+TEST(WrongFormat, AnEventThatHasCountedWhatMayReturnMustGoOnCounting) {
+  History history;
+  history.background.older_format = true;
+  history.add(api::CreateEvent{pack(api::grid_manifest(1, 1, 2))}, Status::kOk);
+  history.add(api::HoldBest{1, 2}, api::Held{{0xabc}, {{{0, 2}}}, 10'000, api::Terms{}.hold_ms});
+  history.add(api::HoldBest{2, 1}, Status::kSoldOut);
+  history.add(api::HoldBest{3, 1}, api::SoldOut{2});
+  ASSERT_EQ(examples_of(history.check()), "");
+  history.add(api::HoldBest{4, 1}, Status::kSoldOut);
+  EXPECT_EQ(history.check().count(Flaw::kWrongAnswer), 1U);
+}
+
 TEST_F(WrongList, TheBotsAreCountedApart) {
   add(api::Purchase{kOffer}, api::Purchased{1, 10'000});
   background.last_bot = line[0];

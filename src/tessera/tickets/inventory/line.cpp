@@ -1,6 +1,7 @@
 #include "tessera/tickets/inventory/line.h"
 
 #include "tessera/base/hooks.h"
+#include "tessera/tickets/inventory/list_supply.h"
 
 namespace tessera::inventory {
 namespace {
@@ -11,44 +12,32 @@ uint64_t key_of_seats(std::optional<uint16_t> section, std::optional<uint16_t> t
 }
 uint64_t key_of_pool(uint16_t pool) { return uint64_t{pool + 1U} << 32; }
 
-// For the queues of one scope in turn. They share the count of its free seats, which is slow to
-// find.
-bool fits(const api::Wanted& wanted, const Stock& stock, std::optional<uint64_t>& free_in_scope) {
-  const auto& [best, standing] = wanted;
-  if (standing.count > 0) return stock.free_standing(standing.pool, kGeneralSale) >= standing.count;
-  const FreeSeats& free = stock.free_seats();
-  if (free.count() < best.count) return false;
-  const FreeSeats::Filter filter{best.section, best.tier};
-  if (free.first_room_for(best.count, filter)) return true;
-  if (!best.allow_split) return false;
-  if (!free_in_scope) free_in_scope = count_of(free.lowest(api::kMaxParty, filter));
-  return *free_in_scope >= best.count;
-}
-
 }  // namespace
 
 uint32_t Line::position_of(const Entry& entry) const {
   return positions_.position_of(queues_[entry.queue].waiting.at(entry.place).rank);
 }
 
-QueueNumber Line::queue_for(const api::Wanted& wanted) {
+QueueNumber Line::queue_for(const api::Wanted& wanted, bool had_offer) {
   const uint64_t scope_key = wanted.standing.count > 0
                                  ? key_of_pool(wanted.standing.pool)
                                  : key_of_seats(wanted.best.section, wanted.best.tier);
-  const uint64_t key = scope_key << 16 | wanted.count() << 1 | (wanted.best.allow_split ? 1 : 0);
+  const uint64_t key = scope_key << 16 | wanted.count() << 2 | (wanted.best.allow_split ? 2 : 0) |
+                       (had_offer ? 1 : 0);
   const auto [queue, is_new] = queues_by_key_.try_emplace(key, queues_.size());
   if (!is_new) return queue->second;
   const auto [scope, is_new_scope] = scopes_by_key_.try_emplace(scope_key, scopes_.size());
   if (is_new_scope) scopes_.push_back({});
   scopes_[scope->second].queues.push_back(queue->second);
-  queues_.push_back({wanted, scope->second});
+  queues_.push_back({wanted, scope->second, had_offer});
   return queue->second;
 }
 
 EntryNumber Line::join(api::BuyerId buyer, const api::Wanted& wanted, std::optional<Rank> lot) {
   const EntryNumber number = entries_.enter(buyer);
-  const QueueNumber queue = queue_for(wanted);
-  entries_[number] = {buyer, 0, queue, Entry::kWaiting, lot.has_value()};
+  const bool had_offer = entries_[number].had_offer != 0;
+  const QueueNumber queue = queue_for(wanted, had_offer);
+  entries_[number] = {buyer, 0, queue, Entry::kWaiting, lot.has_value(), had_offer};
   const Rank rank = lot ? *lot : next_late_rank_++;
   queues_[queue].waiting.add({rank, number}, entries_);
   positions_.add(rank);
@@ -105,38 +94,80 @@ void Line::note_any_freed() {
   for (ScopeNumber scope = 0; scope < scopes_.size(); ++scope) reset_bid(scope);
 }
 
-std::optional<EntryNumber> Line::review(ScopeNumber scope, const Stock& stock) {
-  std::optional<Bid> best;
-  std::optional<EntryNumber> first;
-  std::optional<uint64_t> free_in_scope;
+Line::Turn Line::turn_of(const Queue& queue) const {
+  const ListQueue::Node head = queue.waiting.at(0);
+  return {{head.rank, entries_[head.entry].buyer, queue.scope}, head.entry};
+}
+
+bool Line::is_awaited(const api::Places& places, Bid behind, const Layout& layout,
+                      const Stock& stock) const {
+  if (TESSERA_PLANTED("awaited_seat_retaken")) return false;
+  const auto anybody_awaits = [&](const api::Places& place, uint32_t room) {
+    return any_scope_of(place, layout, [&](ScopeNumber scope) {
+      Supply supply(stock, layout);
+      return std::ranges::any_of(scopes_[scope].queues, [&](QueueNumber number) {
+        const Queue& queue = queues_[number];
+        return !queue.waiting.empty() && supply.awaits(queue.wanted, room) &&
+               turn_of(queue).bid < behind;
+      });
+    });
+  };
+  if (places.standing.count > 0 && anybody_awaits({{}, places.standing}, 0)) return true;
+  for (const api::SeatRun run : places.seats) {
+    for (api::SeatNumber seat = run.first; seat < run.first + run.count;) {
+      const api::SeatRun room = room_around(seat, stock, layout);
+      if (anybody_awaits({{{seat, 1}}}, room.count)) return true;
+      seat = room.first + room.count;
+    }
+  }
+  return false;
+}
+
+std::optional<Line::Turn> Line::review(ScopeNumber scope, const Layout& layout,
+                                       const Stock& stock) {
+  std::optional<Bid> bid;
+  std::optional<Turn> first;
+  Supply supply(stock, layout);
   for (const QueueNumber number : scopes_[scope].queues) {
     const Queue& queue = queues_[number];
-    if (queue.waiting.empty()) continue;
-    const ListQueue::Node head = queue.waiting.at(0);
-    if ((best && best->rank < head.rank) || !fits(queue.wanted, stock, free_in_scope)) continue;
-    const Bid bid{head.rank, entries_[head.entry].buyer, scope};
-    if (best && *best < bid) continue;
-    best = bid;
-    first = EntryNumber{head.entry};
+    if (queue.waiting.empty() || (first && first->bid.rank < queue.waiting.at(0).rank) ||
+        !supply.has(queue.wanted)) {
+      continue;
+    }
+    const Turn turn = turn_of(queue);
+    if (first && first->bid < turn.bid) continue;
+    bid = std::min(turn.bid, bid.value_or(turn.bid));
+    if (queue.had_offer && is_awaited(supply.places_for(queue.wanted), turn.bid, layout, stock)) {
+      TESSERA_MARK("a second offer waits for an earlier entry");
+      continue;
+    }
+    first = turn;
     if (TESSERA_PLANTED("list_out_of_turn")) break;
   }
-  set_bid(scope, best);
+  set_bid(scope, bid);
   return first;
 }
 
-std::optional<EntryNumber> Line::first_to_fit(const Stock& stock) {
-  while (!bids_.empty()) {
-    const ScopeNumber scope = bids_.begin()->scope;
-    const std::optional<EntryNumber> first = review(scope, stock);
-    if (first && bids_.begin()->scope == scope) return first;
+std::optional<EntryNumber> Line::first_to_fit(const Layout& layout, const Stock& stock) {
+  std::optional<Turn> first;
+  for (auto next = bids_.begin(); next != bids_.end() && (!first || *next < first->bid);) {
+    const Bid bid = *next;
+    const std::optional<Turn> turn = review(bid.scope, layout, stock);
+    if (turn && (!first || turn->bid < first->bid)) first = turn;
+    next = bids_.upper_bound(bid);
   }
-  return std::nullopt;
+  return first ? std::optional(first->entry) : std::nullopt;
 }
 
 bool Line::wants(const api::Places& places, const Layout& layout, const Stock& stock) {
-  return may_fit() && any_scope_of(places, layout, [&](ScopeNumber scope) {
-           return scopes_[scope].bid && review(scope, stock);
-         });
+  if (waiting() == 0) return false;
+  const auto has_one_that_fits = [&](ScopeNumber scope) {
+    return scopes_[scope].bid && review(scope, layout, stock);
+  };
+  if (may_fit() && any_scope_of(places, layout, has_one_that_fits)) return true;
+  if (!is_awaited(places, {.rank = UINT64_MAX}, layout, stock)) return false;
+  TESSERA_MARK("a direct hold asks for an awaited place");
+  return true;
 }
 
 }  // namespace tessera::inventory

@@ -15,10 +15,16 @@ namespace tessera::inventory {
 // the same places share a scope: a section and a tier, either of which may be "any", or a pool. So
 // the venue bounds both numbers, whatever buyers ask for.
 //
-// Each scope in which something may fit has a bid: no entry that fits there is ahead of it. Taking
-// places leaves all bids true. Freeing places, or joining, resets those of a few scopes. So finding
-// an offer looks at a few scopes, and an entry that does not fit costs nothing while it waits.
-// Bids are only a cache, and differ between replicas.
+// An entry that lacks its places awaits each free one that it could use if the held ones came back.
+// Such a place goes to no direct hold, and to no later entry of a buyer who has had an offer.
+// Otherwise a bot could keep a pair from all who want two, by releasing and retaking one seat at a
+// time. Those buyers have queues of their own, so that they hold up nobody's first turn.
+//
+// Each scope in which something may fit has a bid: no entry that has its places there is ahead of
+// it. Taking places leaves all bids true. Freeing places, or joining, resets those of a few scopes.
+// So finding an offer looks at a few scopes, and an entry that lacks its places costs nothing while
+// it waits. One whose places are awaited keeps its scope's bid, since almost any change may end
+// that. Bids are only a cache, and differ between replicas.
 class Line {
  public:
   [[nodiscard]] const Entries& entries() const { return entries_; }
@@ -40,8 +46,8 @@ class Line {
 
   // False only if nothing fits. It takes no time.
   [[nodiscard]] bool may_fit() const { return !bids_.empty(); }
-  [[nodiscard]] std::optional<EntryNumber> first_to_fit(const Stock& stock);
-  // Whether any of the places lies in the scope of an entry that fits.
+  [[nodiscard]] std::optional<EntryNumber> first_to_fit(const Layout& layout, const Stock& stock);
+  // Whether any of the free places lies in the scope of an entry that fits, or is awaited.
   [[nodiscard]] bool wants(const api::Places& places, const Layout& layout, const Stock& stock);
 
  private:
@@ -59,17 +65,27 @@ class Line {
   struct Queue {
     api::Wanted wanted;
     ScopeNumber scope = 0;
+    bool had_offer = false;  // As in Entry.
     ListQueue waiting;
   };
+  struct Turn {
+    Bid bid;
+    EntryNumber entry = 0;
+  };
 
-  QueueNumber queue_for(const api::Wanted& wanted);
+  QueueNumber queue_for(const api::Wanted& wanted, bool had_offer);
+  // That of its first entry, which it must have.
+  [[nodiscard]] Turn turn_of(const Queue& queue) const;
   // Calls visit(number) for each known scope that has some of the places, until it returns true.
   template <class Visit>
   bool any_scope_of(const api::Places& places, const Layout& layout, Visit visit) const;
   void set_bid(ScopeNumber scope, std::optional<Bid> bid);
   void reset_bid(ScopeNumber scope) { set_bid(scope, Bid{.scope = scope}); }
   // Makes the scope's bid exact. Returns its first entry that fits.
-  std::optional<EntryNumber> review(ScopeNumber scope, const Stock& stock);
+  std::optional<Turn> review(ScopeNumber scope, const Layout& layout, const Stock& stock);
+  // Whether an entry that is ahead of `behind` awaits any of the free places.
+  [[nodiscard]] bool is_awaited(const api::Places& places, Bid behind, const Layout& layout,
+                                const Stock& stock) const;
 
   Entries entries_;
   ListPositions positions_;

@@ -18,9 +18,10 @@ struct Entry {
 
   api::BuyerId buyer = 0;
   uint32_t place = 0;  // In its queue while it waits, and among the list's offers afterwards.
-  QueueNumber queue : 29 = 0;
+  QueueNumber queue : 28 = 0;
   uint32_t stage : 2 = kLeft;
   uint32_t in_draw : 1 = 0;
+  uint32_t had_offer : 1 = 0;  // For this request, or for an earlier one of the buyer's.
 };
 static_assert(sizeof(Entry) == 16);
 

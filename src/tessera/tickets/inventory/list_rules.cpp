@@ -103,12 +103,13 @@ bool ListRules::may_offer() const {
   return state_.sale_at(now_) == api::SaleState::kOpen && (cap == 0 || state_.live_offers() < cap);
 }
 
-void ListRules::make_offers() {
+uint32_t ListRules::make_offers(uint32_t most) {
   draw_if_due();
   Line& line = list().line();
-  for (uint32_t taken = 0; taken < api::kEntriesPerRound && may_offer(); ++taken) {
-    const std::optional<EntryNumber> first = line.first_to_fit(state_.stock());
-    if (!first) return;
+  uint32_t taken = 0;
+  for (; taken < most && may_offer(); ++taken) {
+    const std::optional<EntryNumber> first = line.first_to_fit(state_.layout(), state_.stock());
+    if (!first) break;
     const Entry& entry = line.entries()[*first];
     const Status status =
         Write(event_, cipher_, {}, now_).make_offer(entry.buyer, line.wanted_in(entry.queue));
@@ -119,6 +120,7 @@ void ListRules::make_offers() {
       list().commit(list_record::PassedOver{*first});
     }
   }
+  return taken;
 }
 
 // The opening may be ahead even after the draw, if it has been put off since.
@@ -134,7 +136,8 @@ std::optional<UnixMs> ListRules::next_round() const {
 }
 
 bool ListRules::awaits_round() {
-  return awaits_opening() || (may_offer() && list().line().first_to_fit(state_.stock()));
+  return awaits_opening() ||
+         (may_offer() && list().line().first_to_fit(state_.layout(), state_.stock()));
 }
 
 }  // namespace tessera::inventory

@@ -23,8 +23,8 @@ class ListRules {
   void draw_if_due();
   // Comes before an operator's write, which may put the opening off or free any places.
   void expect_correction();
-  // The round of this millisecond.
-  void make_offers();
+  // The round of this millisecond. It takes at most so many entries, and returns how many it took.
+  uint32_t make_offers(uint32_t most);
   // No later round has anything to do before this, unless a request comes first.
   [[nodiscard]] std::optional<UnixMs> next_round() const;
   // Whether one will have something to do even if no request comes and no hold expires. Unlike

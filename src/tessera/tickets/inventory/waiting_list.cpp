@@ -23,6 +23,7 @@ void WaitingList::apply(const list_record::PassedOver& passed) {
 void WaitingList::apply(const list_record::Offered& offered) {
   Entry& entry = line_.take_out(offered.entry);
   entry.stage = Entry::kOffered;
+  entry.had_offer = 1;
   entry.place = offers_.size();
   offers_.push_back({offered.hold, offered.entry, entry.queue, entry.in_draw});
 }

@@ -7,6 +7,13 @@
 #include "tessera/tickets/tenants/tenants.h"
 
 namespace tessera::tenants {
+namespace {
+
+// The rounds of one millisecond take at most so many entries in all the dates of a series. That is
+// about a fifth of the apply thread. Other events can be spread over groups, but dates cannot.
+constexpr uint32_t kEntriesPerSeriesRound = 10 * api::kEntriesPerRound;
+
+}  // namespace
 
 void Show::set_round(std::optional<UnixMs> time) {
   if (round_) lane_->rounds.erase({*round_, id()});
@@ -29,6 +36,8 @@ UnixMs Tenants::time_of(api::EventId event, UnixMs now) const {
 }
 
 void Tenants::run_rounds(UnixMs after, UnixMs now) {
+  // By tenant: the time of its last round, and how many entries the rounds of that time took.
+  absl::flat_hash_map<api::EventId, std::pair<UnixMs, uint32_t>> last_rounds;
   while (!lane_.rounds.empty() && lane_.rounds.begin()->first <= now) {
     const auto [time, id] = *lane_.rounds.begin();
     Show& show = show_of(id);
@@ -41,7 +50,10 @@ void Tenants::run_rounds(UnixMs after, UnixMs now) {
     }
     // In all events, since a date's offers depend on what buyers hold in the others.
     expire_holds(time);
-    inventory::ListRules(*show.seats_, lane_.cipher, time).make_offers();
+    auto& [last_time, taken] = last_rounds[api::tenant_of(id)];
+    if (std::exchange(last_time, time) != time) taken = 0;
+    taken += inventory::ListRules(*show.seats_, lane_.cipher, time)
+                 .make_offers(std::min(api::kEntriesPerRound, kEntriesPerSeriesRound - taken));
     show.set_round(std::nullopt);
     show.tend(time);
   }

@@ -51,7 +51,8 @@ Line::Entry* Line::find(api::BuyerId buyer) {
 Line::Entry& Line::join(api::BuyerId buyer, const api::Wanted& wanted) {
   const auto [place, is_new] = places_in_entries_.try_emplace(buyer, entries_.size());
   Entry& entry = is_new ? entries_.emplace_back() : entries_[place->second];
-  entry = {.buyer = buyer, .wanted = wanted, .in_draw = !drawn_};
+  const bool is_back = entry.is_back || entry.hold != 0;
+  entry = {.buyer = buyer, .wanted = wanted, .in_draw = !drawn_, .is_back = is_back};
   ++waiting_;
   if (!drawn_) return entry;
   entry.rank = kLots + arrivals_++;
@@ -74,9 +75,7 @@ void Line::draw() {
 }
 
 void Line::enqueue(const Entry& entry) {
-  Queue& queue = queues_[encode(entry.wanted)];
-  queue.wanted = entry.wanted;
-  queue.by_rank.emplace(entry.rank, entry.buyer);
+  queues_[encode(entry.wanted, entry.is_back)].emplace(entry.rank, entry.buyer);
   count_in_step(step_of(entry.rank), 1);
 }
 
@@ -84,17 +83,17 @@ void Line::take_out(Entry& entry, api::EntryState state) {
   entry.state = state;
   --waiting_;
   if (!drawn_) return;
-  const auto queue = queues_.find(encode(entry.wanted));
-  queue->second.by_rank.erase({entry.rank, entry.buyer});
-  if (queue->second.by_rank.empty()) queues_.erase(queue);
+  const auto queue = queues_.find(encode(entry.wanted, entry.is_back));
+  queue->second.erase({entry.rank, entry.buyer});
+  if (queue->second.empty()) queues_.erase(queue);
   count_in_step(step_of(entry.rank), -1);
 }
 
 Line::Entry* Line::first(const Test& test) {
   std::optional<std::pair<uint64_t, api::BuyerId>> least;
   for (const auto& [wish, queue] : queues_) {
-    const auto head = *queue.by_rank.begin();
-    if ((!least || head < *least) && test(queue.wanted)) least = head;
+    const auto head = *queue.begin();
+    if ((!least || head < *least) && test(*find(head.second))) least = head;
   }
   return least ? find(least->second) : nullptr;
 }

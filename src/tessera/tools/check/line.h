@@ -31,10 +31,11 @@ class Line {
     api::Wanted wanted;
     api::EntryState state = api::EntryState::kWaiting;  // It stays kOffered once it has a hold.
     bool in_draw = false;
-    uint32_t hold = 0;  // The number of its offer.
-    uint64_t rank = 0;  // From the draw on: its lot, or above all lots the count of its arrival.
+    bool is_back = false;  // Its buyer had an offer before it joined.
+    uint32_t hold = 0;     // The number of its offer.
+    uint64_t rank = 0;     // From the draw on: its lot, or above all lots the count of its arrival.
   };
-  using Test = std::function<bool(const api::Wanted&)>;
+  using Test = std::function<bool(const Entry&)>;
 
   // The disclosure must outlive it.
   explicit Line(const Disclosure& disclosure) : disclosure_(disclosure) {}
@@ -48,7 +49,8 @@ class Line {
   // Only the first call counts.
   void draw();
 
-  // The first waiting entry whose wish passes the test, or null. There is none before the draw.
+  // The first waiting entry that passes the test, or null. There is none before the draw. The test
+  // must pass an entry if it passes a later one with the same wish and `is_back`.
   Entry* first(const Test& test);
   [[nodiscard]] uint32_t position_of(const Entry& entry) const;
   // In the order in which their buyers first joined.
@@ -60,10 +62,7 @@ class Line {
   [[nodiscard]] api::HoldId id_of_offer(uint64_t hold_number) const;
 
  private:
-  struct Queue {
-    api::Wanted wanted;
-    absl::btree_set<std::pair<uint64_t, api::BuyerId>> by_rank;
-  };
+  using Queue = absl::btree_set<std::pair<uint64_t, api::BuyerId>>;  // By rank.
 
   void enqueue(const Entry& entry);
   [[nodiscard]] uint32_t waiting_through(size_t step) const;
@@ -76,7 +75,7 @@ class Line {
   bool drawn_ = false;
   size_t entries_at_draw_ = 0;
   uint64_t arrivals_ = 0;          // Since the draw.
-  std::map<Bytes, Queue> queues_;  // By their encoded wishes. None is empty.
+  std::map<Bytes, Queue> queues_;  // By their wishes and `is_back`, encoded. None is empty.
   // A Fenwick tree of the waiting entries by step. The entries of one step have the same position.
   std::vector<uint32_t> by_step_;
 };

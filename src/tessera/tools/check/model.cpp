@@ -51,6 +51,8 @@ api::Result Model::apply(const Recorded& call) {
   Sale& sale = *found->second;
 
   api::Result result = sale.apply(*command, circumstances_of(call, sale));
+  has_shown_format_6_ |= std::holds_alternative<api::SoldOut>(result) ||
+                         (needs_format_6(*command) && status_of(result) == Status::kOk);
   if (sale.has_list()) with_lists_.emplace(event, &sale);
   if (archiving != nullptr && status_of(result) == Status::kOk) archive(event);
   return result;
@@ -85,8 +87,10 @@ void Model::pass_time(UnixMs now) {
     const bool goes_on = next > std::exchange(now_, next) && next > no_rounds_through_;
     for (const auto& [id, sale] : live_) sale->pass_time(now_);
     if (!goes_on) continue;
-    busy = false;
-    for (const auto& [id, sale] : with_lists_) busy |= sale->run_round();
+    constexpr uint32_t kEntriesOfAllDates = 100;
+    uint32_t taken = 0;
+    for (const auto& [id, sale] : with_lists_) taken += sale->run_round(kEntriesOfAllDates - taken);
+    busy = taken > 0;
   }
 }
 

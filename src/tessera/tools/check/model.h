@@ -37,11 +37,13 @@ class Model {
   void pass_time(UnixMs now);
   [[nodiscard]] Circumstances circumstances_of(const Recorded& call, const Sale& sale) const;
   [[nodiscard]] bool may_be_in_older_format() const {
-    return background_.older_format && with_lists_.empty();
+    return background_.older_format && !has_shown_format_6_;
   }
 
   const Background& background_;
   bool keep_feed_;
+  // An event never goes back to an older format, since it moves only between groups of one.
+  bool has_shown_format_6_ = false;
   Disclosures disclosures_;
   std::map<api::EventId, Sale*> with_lists_;  // The live ones.
   UnixMs now_ = 0;

@@ -57,8 +57,9 @@ class Sale {
   void pass_time(UnixMs now);
   // Log time goes there from the present, and no hold ages.
   void skip_time(UnixMs to);
-  // The list's round of this millisecond. Returns whether it took any entry.
-  bool run_round();
+  // The list's round of this millisecond. Returns how many entries it took, which is at most
+  // `most`.
+  uint32_t run_round(uint32_t most);
   // The next time at which a hold expires or the sale opens, or kNoTime.
   UnixMs next_change();
   static constexpr UnixMs kNoTime = UINT64_MAX;
@@ -164,8 +165,13 @@ class Sale {
   api::Result run(const api::ReadOffers& command);
   api::Result run(const api::ExportList& command);
   void draw_if_due();
-  [[nodiscard]] bool fits(const api::Wanted& wanted) const;
-  // Whether a waiting entry that fits wants any of them.
+  [[nodiscard]] bool has_places_for(const api::Wanted& wanted) const;
+  // It must have them.
+  [[nodiscard]] api::Places places_for(const api::Wanted& wanted) const;
+  // Whether it awaits any of the places, which are free.
+  [[nodiscard]] bool awaits(const api::Wanted& wanted, const api::Places& places) const;
+  bool fits(const Line::Entry& entry);
+  // Whether a waiting entry wants or awaits any of them.
   bool is_wanted(const api::Places& places);
   void offer(Line::Entry& entry);
   [[nodiscard]] api::ListEntry entry_of(const Line::Entry& entry) const;

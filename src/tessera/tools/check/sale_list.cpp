@@ -25,12 +25,49 @@ EntryState state_of_offer(Status hold) {
 
 // ---- Offers ----
 
-bool Sale::fits(const api::Wanted& wanted) const {
+bool Sale::has_places_for(const api::Wanted& wanted) const {
   if (const auto [pool, count] = wanted.standing; count > 0)
     return venue_.pools()[pool].seen_by(0).free >= count;
   const api::HoldBest hold = hold_for(0, wanted.best);
   return venue_.free_seats(hold, 0) >= hold.count &&
          (hold.allow_split || venue_.best_adjacent(hold, 0));
+}
+
+api::Places Sale::places_for(const api::Wanted& wanted) const {
+  api::Places places{.standing = wanted.standing};
+  if (const api::HoldBest hold = hold_for(0, wanted.best); hold.count > 0) {
+    const std::optional<api::SeatNumber> first = venue_.best_adjacent(hold, 0);
+    places.seats = first ? api::SeatRuns{{*first, hold.count}} : venue_.lowest_free(hold, 0);
+  }
+  return places;
+}
+
+bool Sale::awaits(const api::Wanted& wanted, const api::Places& places) const {
+  if (has_places_for(wanted)) return false;
+  if (const auto [pool, count] = wanted.standing; count > 0) {
+    const api::Counts counts = venue_.pools()[pool].seen_by(0);
+    return places.standing.count > 0 && places.standing.pool == pool &&
+           counts.free + counts.held >= count;
+  }
+  const api::HoldBest hold = hold_for(0, wanted.best);
+  for (const api::SeatRun run : places.seats) {
+    for (api::SeatNumber seat = run.first; seat < run.first + run.count; ++seat) {
+      if (!venue_.suits(venue_.seats()[seat], hold)) continue;
+      if (hold.allow_split)
+        return venue_.free_seats(hold, 0) + venue_.held_seats(hold) >= hold.count;
+      if (venue_.is_among_unsold(seat, hold.count)) return true;
+    }
+  }
+  return false;
+}
+
+bool Sale::fits(const Line::Entry& entry) {
+  if (!has_places_for(entry.wanted)) return false;
+  if (!entry.is_back) return true;
+  const api::Places places = places_for(entry.wanted);
+  return list_.value().line.first([&](const Line::Entry& other) {
+    return other.rank < entry.rank && awaits(other.wanted, places);
+  }) == nullptr;
 }
 
 bool Sale::is_wanted(const api::Places& places) {
@@ -41,8 +78,8 @@ bool Sale::is_wanted(const api::Places& places) {
               return venue_.suits(seat, hold_for(0, wanted.best));
             }).empty();
   };
-  return list_ && list_->line.first([&](const api::Wanted& wanted) {
-    return wants_one(wanted) && fits(wanted);
+  return list_ && list_->line.first([&](const Line::Entry& entry) {
+    return (wants_one(entry.wanted) && fits(entry)) || awaits(entry.wanted, places);
   }) != nullptr;
 }
 
@@ -50,26 +87,22 @@ void Sale::draw_if_due() {
   if (list_ && at_.now >= editions_.back().terms.opens_at) list_->line.draw();
 }
 
-bool Sale::run_round() {
+uint32_t Sale::run_round(uint32_t most) {
   uint32_t taken = 0;
-  for (; list_ && taken < api::kEntriesPerRound; ++taken) {
+  for (; list_ && taken < std::min(most, api::kEntriesPerRound); ++taken) {
     if (sale_state({}) != api::SaleState::kOpen) break;
     if (list_->max_offers != 0 && list_->live_offers >= list_->max_offers) break;
-    Line::Entry* entry = list_->line.first([this](const api::Wanted& one) { return fits(one); });
+    Line::Entry* entry = list_->line.first([this](const Line::Entry& one) { return fits(one); });
     if (entry == nullptr) break;
     const bool is_over = may_have(entry->buyer, entry->wanted.count()) != Status::kOk;
     list_->line.take_out(*entry, is_over ? EntryState::kOverLimit : EntryState::kOffered);
     if (!is_over) offer(*entry);
   }
-  return taken > 0;
+  return taken;
 }
 
 void Sale::offer(Line::Entry& entry) {
-  api::Places places{.standing = entry.wanted.standing};
-  if (const api::HoldBest hold = hold_for(0, entry.wanted.best); hold.count > 0) {
-    const std::optional<api::SeatNumber> first = venue_.best_adjacent(hold, 0);
-    places.seats = first ? api::SeatRuns{{*first, hold.count}} : venue_.lowest_free(hold, 0);
-  }
+  const api::Places places = places_for(entry.wanted);
   List& list = list_.value();
   entry.hold = holds_.size() + 1;
   at_.new_hold = unissued(list.line.id_of_offer(shown(entry.hold)));

@@ -111,6 +111,17 @@ uint32_t Venue::held_seats(const api::HoldBest& wish) const {
   return held;
 }
 
+bool Venue::is_among_unsold(SeatNumber seat, uint32_t count) const {
+  const Row& row = rows_[seats_[seat].row];
+  uint32_t unsold = 0;  // So many end at `last`.
+  for (SeatNumber last = row.first; last < std::min(row.end, seat + count); ++last) {
+    const bool is_unsold = seats_[last].claim == SeatState::kHeld || seats_[last].free_in(0);
+    unsold = is_unsold ? unsold + 1 : 0;
+    if (last >= seat && unsold >= count) return true;
+  }
+  return false;
+}
+
 std::optional<SeatNumber> Venue::best_adjacent(const api::HoldBest& wish,
                                                ChannelNumber channel) const {
   std::optional<SeatNumber> neat;

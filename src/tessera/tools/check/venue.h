@@ -65,6 +65,8 @@ class Venue {
   [[nodiscard]] bool suits(const Seat& seat, const api::HoldBest& wish) const {
     return suits(rows_[seat.row], wish);
   }
+  // Whether the seat is one of so many in a row that are each held, or free in the general sale.
+  [[nodiscard]] bool is_among_unsold(api::SeatNumber seat, uint32_t count) const;
   [[nodiscard]] std::optional<api::SeatNumber> best_adjacent(const api::HoldBest& wish,
                                                              ChannelNumber channel) const;
   [[nodiscard]] api::SeatRuns lowest_free(const api::HoldBest& wish, ChannelNumber channel) const;
