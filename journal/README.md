@@ -52,6 +52,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | How a rebuild, a restart and a start cope with a large state | [catching-up-at-size](catching-up-at-size.md) |
 | Letting a replica log ahead of its state, and what bounds that | [hollow-replicas](hollow-replicas.md), [hollow-memory](hollow-memory.md) |
 | How a cluster is upgraded while it sells | [rolling-upgrades](rolling-upgrades.md) |
+| Which code for releases before 0.4.0 is kept, and why | [old-programs](old-programs.md) |
 | What format 5 may carry | [wire-before-the-switch](wire-before-the-switch.md) |
 
 ## The sale and its state

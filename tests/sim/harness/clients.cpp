@@ -41,7 +41,6 @@ class Clients::Client final : private Network {
                        channel::Rank::kUsual,
                        scheduler_.now() + owner_.shape_.patience,
                        [this, number](const auto& completion) { complete(number, completion); }};
-    // These draws make no sequence number leap, so that the copy's numbers do collide.
     if (is_copy_) call.draw = scheduler_.random().uid().low << 32;
     process_.post([this, call = std::move(call)]() mutable {
       channel_.submit(std::move(call), scheduler_.now());

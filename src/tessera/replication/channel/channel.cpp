@@ -115,7 +115,7 @@ void Channel::Parts::send_body(size_t most_bytes, ReplicaId relay, Instant now) 
   }
   flight.charge += wire::kBodyCharge;
   credit.on_sent(flight.charge, now);
-  const uint64_t sequence = flights.next_sequence(relay != kNoReplica, draws_of(flight));
+  const uint64_t sequence = flights.next_sequence(relay != kNoReplica);
   // A relay passes on the largest use that it is told, so only a client that is held back tells.
   const bool tells_use = relay == kNoReplica || backlog.bytes() > credit.grant().window_bytes;
   wire::Shed shed = backlog.take_shed();

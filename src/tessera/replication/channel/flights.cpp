@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "tessera/base/hooks.h"
-#include "tessera/compat/channel/leap.h"
 
 namespace tessera::channel {
 namespace {
@@ -12,15 +11,6 @@ namespace {
 constexpr Duration kLongWait = 400ms;
 
 }  // namespace
-
-uint64_t Flights::next_sequence(bool relayed, uint64_t draw) {
-  uint64_t& last = relayed ? last_relayed_ : last_;
-  if (format_ < kNamedAnswersFormat) [[unlikely]] {
-    last += sequence_leap(draw);
-    needs_new_run_ |= last % wire::kFirstRelayed > wire::kFirstRelayed / 2;
-  }
-  return ++last;
-}
 
 void Flights::start_again() {
   while (!flights_.empty()) retire(flights_.begin());

@@ -14,7 +14,7 @@ class Flights {
   Flights(Route& route, Credit& credit, Timing& timing, Backlog& backlog, Traffic& traffic)
       : route_(route), credit_(credit), timing_(timing), backlog_(backlog), traffic_(traffic) {}
 
-  [[nodiscard]] uint64_t next_sequence(bool relayed, uint64_t draw);
+  [[nodiscard]] uint64_t next_sequence(bool relayed) { return ++(relayed ? last_relayed_ : last_); }
   void add(uint64_t sequence, Flight flight, Instant now);
   // The last answer, or the send that ended an idle time.
   [[nodiscard]] Instant waiting_since() const { return waiting_since_; }

@@ -24,8 +24,6 @@ class AnswerSink {
   virtual ~AnswerSink() = default;
   virtual void answer(Stamp stamp, ByteView result) = 0;
   virtual void defer(LateAnswer late) = 0;
-  // For a read whose caller would ask again at once. Its answer is sent after a pause.
-  virtual void answer_slowly(Stamp stamp, ByteView result) { answer(stamp, result); }
 };
 
 struct EntryStart {

@@ -19,10 +19,6 @@ class Collector final : public AnswerSink {
     Writer(answers_.parcel).put(wire::ParcelAnswer{request_, stamp, result});
   }
   void defer(LateAnswer late) override { answers_.late.emplace_back(request_, std::move(late)); }
-  void answer_slowly(Stamp stamp, ByteView result) override {
-    answers_.slow = true;
-    defer([made = Answer{stamp, copy_of(result)}] { return made; });
-  }
 
  private:
   Answers& answers_;

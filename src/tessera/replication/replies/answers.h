@@ -11,7 +11,6 @@ struct Answers {
   Bytes parcel;  // Encoded wire::ParcelAnswers.
   std::vector<std::pair<uint16_t, LateAnswer>> late;
   uint8_t format = 0;  // Of the body's entry.
-  bool slow = false;   // The late answers come after a pause.
 
   // Moves the late answers into the parcel.
   void fetch();

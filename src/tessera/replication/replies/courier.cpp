@@ -8,9 +8,6 @@ namespace {
 // A client's path may carry smaller datagrams than the peers' do. A parcel of one piece then goes
 // in slices, and is lost with any of them, so it must fit a short queue.
 constexpr size_t kMaxPieceBytes = 16 * kKiB;
-// For slow answers. A client that waits for 200 ms takes the group for silent.
-constexpr Duration kPause = 100ms;
-constexpr size_t kMaxPausedErrands = 4096;
 
 }  // namespace
 
@@ -117,11 +114,6 @@ bool Courier::fetch(Errand& errand) {
 }
 
 void Courier::go_on(Errand errand) {
-  if (std::exchange(errand.answers.slow, false) && paused_.size() < kMaxPausedErrands) {
-    errand.queued = context_.now;
-    context_.wake_at(context_.now + kPause);
-    return paused_.push_back(std::move(errand));
-  }
   if (!errand.answers.late.empty()) {
     return errand.owed ? fetches_.add(std::move(errand)) : fetches_.add_spare(std::move(errand));
   }
@@ -143,8 +135,6 @@ void Courier::refuse(const Errand& errand) {
 }
 
 void Courier::poll() {
-  for (; !paused_.empty() && context_.due(paused_.front().queued + kPause); paused_.pop_front())
-    go_on(std::move(paused_.front()));
   rereads_.poll();
   fetches_.poll();
 }

@@ -53,7 +53,6 @@ class Courier {
   std::function<std::optional<Stamp>()> state_stamp_;
   absl::btree_set<wire::BodyKey> preparing_;
   Errands rereads_;
-  std::deque<Errand> paused_;  // With slow answers, oldest first.
   Errands fetches_;
   KeptParcels made_;  // What the errands have made, by their bodies' keys.
   KeptParcels kept_;

@@ -288,13 +288,7 @@ void Custody::read_placement(const Request& request, Stamp stamp, AnswerSink& si
   if (const Status status = admit(command, request); status != Status::kOk || !command) {
     return answer(status);
   }
-  if (const auto* wanted = std::get_if<api::Locate>(&*command)) {
-    const auto in_doubt = [&](api::EventId event) { return sale_is_in_doubt(event, stamp.time); };
-    // A client of 0.3.0 asks this when a call is put off, and at the answer sends that call again.
-    if (doubt_ms_ > 0 && std::ranges::any_of(wanted->events, in_doubt))
-      return sink.answer_slowly(stamp, encode(locate(*wanted)));
-    return answer(locate(*wanted));
-  }
+  if (const auto* wanted = std::get_if<api::Locate>(&*command)) return answer(locate(*wanted));
   const auto* group = std::get_if<api::ReadGroup>(&*command);
   if (group == nullptr) return answer(placement(request.scope));
   api::GroupInfo bare = info();
