@@ -79,5 +79,18 @@ def test_a_local_cluster_keeps_to_the_ports_that_it_is_given():
     promise(sorted(Cluster().groups()) == [["127.0.0.1:7000"], ["127.0.0.1:7021"]], "other ports")
 
 
+def test_up_keeps_the_port_that_its_gateway_was_given():
+    def url_after_up(*flags):
+        tessera("cluster", "up", "local", *flags)
+        url = Path("local/gateway.url").read_text().strip()
+        tessera("cluster", "down", "local")
+        return url
+
+    promise(url_after_up(*ONE, "--gateway-port", 7100).endswith(":7100"), "another port")
+    promise(url_after_up().endswith(":7100"), "it forgot the port")
+    promise(url_after_up("--gateway-port", 7101).endswith(":7101"), "the old port won")
+    promise(url_after_up().endswith(":7101"), "it forgot the new port")
+
+
 if __name__ == "__main__":
     scenario.main()

@@ -1,4 +1,5 @@
 // tessera cluster up, tessera cluster down
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "tessera/frontends/cli/cluster_flags.h"
@@ -7,6 +8,7 @@
 #include "tessera/frontends/gateway/gateway.h"
 #include "tessera/host/client/roster.h"
 #include "tessera/host/config/layout.h"
+#include "tessera/host/config/text_file.h"
 #include "tessera/host/os/lock.h"
 #include "tessera/tools/cluster/detached.h"
 #include "tessera/tools/cluster/founding.h"
@@ -21,7 +23,7 @@ struct UpFlags {
   std::string folder = kDefaultFolder;
   FoundingFlags founding;
   bool allow_faults = false;
-  std::vector<uint16_t> gateway_ports{gateway::kDefaultPort, 0};
+  std::optional<uint16_t> gateway_port;
 };
 
 // A retirement that was cut short may have deleted a group's files, and left it in the cluster
@@ -49,6 +51,18 @@ void start_replicas(const cluster::DetachedCluster& processes, const fs::path& f
   }
 }
 
+// The ports to try, in turn. Callers know the gateway by its port, so the folder keeps one that was
+// asked for.
+std::vector<uint16_t> gateway_ports(const UpFlags& flags) {
+  const fs::path file = fs::path(flags.folder) / "gateway.port";
+  if (flags.gateway_port) config::replace_text(file, fmt::format("{}\n", *flags.gateway_port));
+  if (!fs::exists(file)) return {gateway::kDefaultPort, 0};
+  uint32_t port = 0;
+  if (!absl::SimpleAtoi(config::read_text(file), &port) || port > UINT16_MAX)
+    throw std::runtime_error(file.string() + " has no port; pass --gateway-port");
+  return {static_cast<uint16_t>(port)};
+}
+
 void up(const UpFlags& flags, bool describes_cluster) {
   const fs::path file = config::cluster_file_in(flags.folder);
   fs::create_directories(flags.folder);
@@ -62,15 +76,19 @@ void up(const UpFlags& flags, bool describes_cluster) {
         fmt::format("{} exists; --groups, --replicas, --ports and --set are for a new cluster only",
                     file.string()));
   }
+  const std::vector<uint16_t> ports_of_gateway = gateway_ports(flags);
   const cluster::DetachedCluster processes(flags.folder);
   std::string url;
   try {
     start_replicas(processes, file, flags.allow_faults);
-    url = processes.start_gateway(flags.gateway_ports);
+    url = processes.start_gateway(ports_of_gateway);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}\nTo stop those that started: tessera cluster down {}",
                                          error.what(), flags.folder));
   }
+  if (flags.gateway_port.value_or(0) != 0 &&
+      !url.ends_with(fmt::format(":{}", *flags.gateway_port)))
+    fmt::print(stderr, "Warning: the gateway was running, and keeps its port until it stops.\n");
   fmt::print("The cluster in {} is ready.\n", flags.folder);
   fmt::print("Its gateway and seat map are at {}, with tokens in {}.\n", url,
              (config::default_key_folder(file) / "*.token").string());
@@ -96,9 +114,8 @@ void add_cluster_commands(CLI::App& app) {
   start.add_option("folder", flags->folder, "Its folder")->capture_default_str();
   flags->founding.add_to(start);
   start.add_flag("--allow-faults", flags->allow_faults, "For tests: accept injected faults");
-  start.add_option("--gateway-port", flags->gateway_ports, "Default: 8080 if it is free, else any")
-      ->expected(1)
-      ->allow_extra_args(false);
+  start.add_option("--gateway-port", flags->gateway_port,
+                   "Default: the last one given, else 8080 if it is free, else any");
   start.callback([flags, &start] {
     up(*flags, start.count("--groups") + start.count("--replicas") + start.count("--ports") +
                        start.count("--set") >
