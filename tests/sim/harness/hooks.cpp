@@ -37,6 +37,8 @@ void hooks::reach(std::string_view mark) {
 
 bool hooks::planted(std::string_view bug) { return bug == sim::hooks_of_this_thread().planted_bug; }
 
+bool hooks::simulated() { return true; }
+
 // Stands in for base's, which aborts, so that a broken invariant ends one seed and not the batch.
 void check_failed(const char* condition, const char* file, int line) {
   throw sim::Violation(fmt::format("invariant: {} at {}:{}", condition, file, line));

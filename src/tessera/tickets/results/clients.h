@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/base/hooks.h"
 #include "tessera/compat/results/whole_clients.h"
 #include "tessera/tickets/results/bundles.h"
 #include "tessera/tickets/results/caller_filter.h"
@@ -21,7 +22,7 @@ struct ClientLimits {
   uint64_t max_indexed_keys = 200'000'000;
   // For the registers' filters. Past 500 million keys they get crowded, and new keys cost reads.
   size_t register_filter_bytes = 1024 * kMiB;
-  size_t bundles_alone = state::kEventsSavedAlone;
+  size_t bundles_alone = state::events_saved_alone(TESSERA_SIMULATED);
   // Outcomes that wait for a move to take them: some 300 MB, and ten seconds of a whole group.
   size_t max_trail = 4'000'000;
 };

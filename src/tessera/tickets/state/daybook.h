@@ -17,12 +17,10 @@ namespace tessera::state {
 // Earlier log formats have no daybook.
 constexpr uint8_t kDaybookFormat = 6;
 // So many events in each checkpoint get keys of their own at once. The busiest mostly come first,
-// and their bytes are then written only once. The simulator has few events, and should have tails.
-#ifdef TESSERA_TEST_HOOKS
-constexpr size_t kEventsSavedAlone = 1;
-#else
+// and their bytes are then written only once.
 constexpr size_t kEventsSavedAlone = 1024;
-#endif
+// The simulator has few events, and should have tails.
+constexpr size_t events_saved_alone(bool simulated) { return simulated ? 1 : kEventsSavedAlone; }
 
 // An event has at most one tail of each kind.
 struct Tail {

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "tessera/base/hooks.h"
 #include "tessera/tickets/results/results.h"
 #include "tessera/tickets/tenants/cargo.h"
 #include "tessera/tickets/tenants/lane.h"
@@ -83,8 +84,8 @@ class Show {
       if (const std::optional<UnixMs> next = seats_->next_expiry(now)) set_alarm(*next);
     }
     if (unsaved_ || seats_->journal().saved()) return;
-    const bool many =
-        lane_->unsaved.size() >= state::kEventsSavedAlone && lane_->format >= state::kDaybookFormat;
+    const bool many = lane_->unsaved.size() >= state::events_saved_alone(TESSERA_SIMULATED) &&
+                      lane_->format >= state::kDaybookFormat;
     many || seats_->journal().has_tail() ? seats_->note() : enlist(unsaved_, lane_->unsaved);
   }
   void enlist(bool& listed, std::vector<api::EventId>& list) const {
