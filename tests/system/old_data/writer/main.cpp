@@ -1,4 +1,5 @@
 // Writes an archive for releases/. Usage: old_data_writer FILE.tar.gz
+#include <boost/json.hpp>
 #include <iostream>
 
 #include "system/old_data/sample.h"
@@ -18,8 +19,11 @@ class Sample {
   // and the others must come to the same state from their logs.
   void write() {
     sell("first");
+    sell_tour("early");
     for (const ReplicaId id : {0, 1, 2, 3, 4}) checkpoint(id);
     sell("second");
+    sell_tour("late");
+    run({"feed", "add", "books"}, false);  // Last, since archiving would wait for it.
     run({"event", "list"});
     run({"backup", folder_ / kBackupFolder}, false);
     checkpoint(0);
@@ -38,12 +42,22 @@ class Sample {
     value_of(cluster_.admin().call({0, id}, admin::Checkpoint{}, 30s).value);
   }
 
-  void run(std::vector<std::string> arguments, bool keep = true) {
+  Ran run(std::vector<std::string> arguments, bool keep = true) {
     if (keep) arguments.emplace_back("--json");
     std::vector<std::string> whole = arguments;
     whole.insert(whole.end(), {"--config", cluster_.config_file()});
-    const Ran ran = run_tessera(whole);
+    Ran ran = run_tessera(whole);
+    if (!keep && ran.code != 0) throw std::runtime_error(arguments[0] + ": " + ran.output);
     if (keep) record_.reads.push_back({arguments, ran.output});
+    return ran;
+  }
+
+  // A write from the command line. The next release must give its retry the same answer.
+  boost::json::value command(std::vector<std::string> arguments) {
+    arguments.insert(arguments.end(), {"--key", "command-" + std::to_string(++calls_)});
+    const Ran ran = run(arguments);
+    if (ran.code != 0) throw std::runtime_error(arguments[0] + ": " + ran.output);
+    return boost::json::parse(ran.output);
   }
 
   // IDs with counters and free-form keys take turns. Some payloads are too small for a blob file.
@@ -113,6 +127,45 @@ class Sample {
     run({"availability", name + "-gone"});
   }
 
+  // What format 6 added: a series with a package, a changed order, a cancelled date, and a waiting
+  // list that has made offers.
+  void sell_tour(const std::string& tour) {
+    const std::string oslo = tour + "-oslo";
+    const std::string rome = tour + "-rome";
+    const std::string final = tour + "-final";
+    const auto buy = [&](const std::string& event, const boost::json::value& held) {
+      return command({"buy", event, held.at("hold").as_string().c_str()});
+    };
+    run({"series", "create", tour, "--max-per-buyer", "6"}, false);
+    for (const std::string& date : {oslo, rome})
+      run({"event", "create", date, "--series", tour, "--grid", "1x2x10"}, false);
+    buy(oslo, command({"hold", oslo, "--buyer", "1", "--seats", "S1", "2", "1", "2"}));
+    buy(tour,
+        command({"hold", tour, "--buyer", "2", "--date", oslo, "--date", rome, "--best", "2"}));
+    command({"change", oslo, "ord_1", "--to", "3", "--pass-on", "S1", "2", "2"});
+    command({"event", "cancel", rome, "--yes"});
+
+    run({"event", "create", final, "--grid", "1x1x4", "--opens-at", "2099-01-01T10:00:00Z",
+         "--hold-time", "1h", "--waiting-list"},
+        false);
+    for (const char* buyer : {"1", "2", "3"})
+      command({"waiting-list", "join", final, "--buyer", buyer, "--best", "2"});
+    command({"event", "amend", final, "--opens-at", "none"});
+    const api::EventId listed =
+        result_of<api::EventEntry>(staff_.call({.command = api::FindEvent{final}})).event;
+    if (!eventually([&] {
+          return staff_.call({listed, api::HoldBest{9, 1}}).is(api::Status::kSoldOut);
+        }))
+      throw std::runtime_error("the waiting list made no offers");
+
+    // Not the offers themselves, whose deadlines move by the time that the cluster was stopped.
+    run({"waiting-list", "show", final});
+    for (const std::string& event : {tour, oslo, rome, final}) {
+      run({"availability", event});
+      run({"event", "export", event});
+    }
+  }
+
   fs::path folder_;
   cluster::LocalCluster cluster_{{.folder = folder_ / kClusterFolder,
                                   .program = TESSERA_PROGRAM,
@@ -142,5 +195,10 @@ int main(int argc, char** argv) {
     std::cerr << "Usage: old_data_writer FILE.tar.gz\n";
     return 2;
   }
-  return tessera::old_data::write_archive(argv[1]);
+  try {
+    return tessera::old_data::write_archive(argv[1]);
+  } catch (const std::exception& error) {
+    std::cerr << error.what() << '\n';
+    return 1;
+  }
 }
