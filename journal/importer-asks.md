@@ -28,6 +28,21 @@ Keeping the old code as one more older reading would have kept 500 lines. Instea
 My first try read the origin from the event's manifest, which needs no write. It failed for an event that had been amended since, because that manifest is packed anew without it.
 The manifest that such a retry sends has the doubtful rows fully parted, in case the first try reserved the name and never created the event.
 
+## Why it stays above 4,000 lines
+
+It has 4,302. We read it again for guesses that the two rules make needless, and found none: each that is left concerns a column that is read, and has its tests.
+So each cut would sell something wrongly, or refuse or misread a file that 0.4.0's manual allows.
+
+| Cut | Lines | What it would cost |
+|---|---|---|
+| `totals` | 321 | A sum that is not called one sells the house twice |
+| `numbering`: only a step of one adjoins | about 200 | Rows numbered from the centre silently lose their pairs. The old reading would have to stay for retries |
+| `splits`: every line must have the header's width | about 110 | Files that leave out empty last cells are refused, and `Floor,12,000` under three headings still sells 12 places |
+| `remarks`: none but on prices | about 60 | `Accessible (Y/N)` is refused |
+| `No.` is never the seat | about 50 | `Section,Row,No.` is refused |
+
+Two samples were also written in 129 other ways, as spreadsheets and people save them. None was misread. Of the ordinary forms, only a further column and prices such as `8.950E+01` are refused, each with its line and cause.
+
 ## Details that the manual leaves out
 
 As they stood at 66795804.
