@@ -3,6 +3,9 @@ project(tessera VERSION 0.5.0 DESCRIPTION "A replicated ticket inventory" LANGUA
 
 option(TESSERA_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 set(TESSERA_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
+# These two shorten CI's builds.
+option(TESSERA_HOOK_ALL "Build each module once, with the test hooks. Not for a release" OFF)
+set(TESSERA_LEAVE_OUT "" CACHE STRING "Folders of tests not to build, such as tests/sim")
 
 include(cmake/Toolchain.cmake)
 include(cmake/Dependencies.cmake)

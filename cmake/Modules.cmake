@@ -2,6 +2,9 @@
 function(tessera_add_folders parent)
   file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt
                                     ${PROJECT_SOURCE_DIR}/${parent}/*/*/CMakeLists.txt)
+  foreach(folder IN LISTS TESSERA_LEAVE_OUT)
+    list(REMOVE_ITEM lists ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
+  endforeach()
   foreach(list IN LISTS lists)
     cmake_path(GET list PARENT_PATH folder)
     add_subdirectory(${folder})
@@ -52,6 +55,10 @@ endfunction()
 
 # Neither these modules nor any beneath them have test hooks, so each is its own twin.
 set(TESSERA_UNHOOKED api balance base check compare os ports state storage wire)
+# Then every module is its own twin. The hooks do nothing outside the simulator: see base/hooks.cpp.
+if(TESSERA_HOOK_ALL)
+  add_compile_definitions(TESSERA_TEST_HOOKS)
+endif()
 
 # tessera_module(NAME [USES module...] [LIBS library...] [PRIVATE_LIBS library...])
 # Builds the current folder as the library tessera_NAME. Its twin tessera_hooked_NAME has the test
@@ -61,7 +68,7 @@ function(tessera_module name)
   cmake_parse_arguments(arg "" "" "USES;LIBS;PRIVATE_LIBS" ${ARGN})
   set_target_properties(tessera_${name} PROPERTIES TESSERA_USES "${arg_USES}" EXPORT_NAME ${name})
   set_property(GLOBAL APPEND PROPERTY TESSERA_MODULES ${name})
-  if(name IN_LIST TESSERA_UNHOOKED)
+  if(TESSERA_HOOK_ALL OR name IN_LIST TESSERA_UNHOOKED)
     add_library(tessera_hooked_${name} ALIAS tessera_${name})
   elseif(TESSERA_BUILD_TESTS)
     tessera_library(tessera_hooked_ ${name} ${ARGN})
@@ -112,8 +119,13 @@ function(tessera_test name)
   if(cluster IN_LIST arg_USES OR bench IN_LIST arg_USES)
     list(APPEND sources ${PROJECT_SOURCE_DIR}/tests/system/unplanned_exits.cpp)
   endif()
-  list(TRANSFORM arg_USES PREPEND tessera_)
   add_executable(${name}_test ${sources})
+  # A test's own code mostly runs once, so -O2 costs more than it saves. But a test that loads a
+  # cluster must keep its pace.
+  if(NOT bench IN_LIST arg_USES)
+    target_compile_options(${name}_test PRIVATE $<$<CONFIG:RelWithDebInfo>:-O1>)
+  endif()
+  list(TRANSFORM arg_USES PREPEND tessera_)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${arg_USES} ${arg_LIBS} GTest::gtest_main)
   set(discovery TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60

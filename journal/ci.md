@@ -104,6 +104,45 @@ The builds go through ccache. Neither shortens a cold run.
 Under ASan, `LossSeeds.TheFixedSetPasses` and `Seeds.SomePassWithSlowSnapshots` each take over 450 s of processor time, and twice that in wall time at idle priority.
 The guards against a runaway are therefore 1,500 s of processor time and 3,000 s of wall time. Splitting those tests would shorten the run, since the tests that need the whole machine wait for them.
 
+## From 43 minutes towards 35
+
+**Problem.** A cold run of 66795804 took 43 minutes on 32 cores, and the limit is 40. The machine is full for about 1,950 s, and the tests that need it alone then take 515 s.
+The builds' figures are from Ninja's logs. Those of the lint and the simulator come from their shares of the idle time, and agree with samples.
+
+| Work | Processor seconds |
+|---|---|
+| The lint. Two thirds are the analyser | about 18,000 |
+| The simulator under ASan, which slows it 6 to 9 times | about 14,500 |
+| The ASan build | 11,500 |
+| The plain and the TSan build | 4,500 each |
+| The simulator | about 4,000 |
+| The fuzzers' build, and the previous release | 2,000 each |
+| Idle, while 24 jobs of the simulator finished alone | about 2,000 |
+
+| Change | Saves, in processor seconds | How we know |
+|---|---|---|
+| The lint's malloc takes huge pages and a larger cache of freed nodes | 2,250 | Two files, each run both ways at once on one core: 19.1 to 17.0 s, and 26.3 to 22.7 s |
+| Tests' own files at -O1, unless they load a cluster | 2,150 | `storage_test` under ASan: 54 to 32 s. Such files took 5,240 s |
+| The simulator gets 27 jobs and the lint 21, in place of 24 and 32, so that they end together | up to 2,000 | By sums only |
+| Under ASan each module is built once, with its hooks | 1,790 | Ninja's log |
+| TSan does not build the three test programs that it never ran | 1,440 | Ninja's log |
+
+That is 15%, or 5 minutes, so the aim of 35 is missed. No whole run had been made when this was written.
+A constant differed between the twins, by `#ifdef`, and would have changed the sanitized replicas. It is now a hook, `TESSERA_SIMULATED`.
+
+| Tried | Result |
+|---|---|
+| The product at -O1 under ASan | It compiles 30% sooner, but two modules at -O1 slowed the whole simulator by 6% |
+| More early inlining, or -O3, under ASan | Within 2% at run time, and up to 60% longer to compile |
+| Clang's ASan for the simulator, tried with the fuzzers' objects | No faster, and some seeds take another course, so we would run seeds that nobody has tried |
+| Huge pages for ASan's shadow | 4 to 15% slower |
+| Two frames for each allocation's stack | 2 to 6% faster, which is not worth the poorer reports |
+| The lint's malloc for GCC or the simulator | 2% faster, and 8% slower |
+| The analyser without reclaiming nodes | 1% |
+| No check for use after scope | A module's code shrinks by 42%, but that is a check less |
+
+**What is left** needs a decision about risk. ASan's clusters run two at a time for 237 s on an otherwise idle machine, and three at a time would save about 65 s.
+
 ## Details that the manual leaves out
 
 As they stood at 66795804.

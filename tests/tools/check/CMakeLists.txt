@@ -1,1 +1,1 @@
-tessera_test(check USES check cluster service)
+tessera_test(check USES check cluster service LONG "Agreement.*")
