@@ -243,7 +243,19 @@ TEST_F(Recover, NorIsItWhileThoseGroupsAreSilent) {
   site.expect_sales(third, expect_recovery({old, third, {}, true}, false));
 }
 
-TEST_F(Recover, GenerationsThatDoNotDescendFromEachOtherBothStopOnceTheyMeet) {
+TEST_F(Recover, NorIsItIfThoseGroupsHaveOnlyLoggedIt) {
+  site.has_other_groups = site.others_forget_gossip = true;
+  cut_power({1, 2, 3, 4});
+  site.start(next);
+  site.expect_sales(next, expect_recovery({old, next, {}, true}, false));
+  cut_power({0, 10, 11, 12, 13, 14});
+  for (const Ip ip : {1, 2, 3, 4}) site.host(ip).lend();
+  site.start(third);
+  EXPECT_THAT(site.recover({old, third}).refusal, HasSubstr("does not continue it"));
+}
+
+// Nobody can tell the second operator. The flag changes nothing, since it is not needed.
+TEST_F(Recover, MachinesThatALossLeftOutStayLeftOutWhenTheyAreRecovered) {
   cut_power({1, 2, 3, 4});
   site.start(next);
   const Generation first = expect_recovery({old, next, {}, true}, false);
@@ -252,6 +264,45 @@ TEST_F(Recover, GenerationsThatDoNotDescendFromEachOtherBothStopOnceTheyMeet) {
   site.run_for(2s);
   for (const Ip ip : {1, 2, 3, 4}) site.host(ip).lend();
   site.start(third);
+  EXPECT_LT(expect_recovery({old, third, {}, true}, true), first);
+  EXPECT_FALSE(site.commands().back().outcome->has_witness);
+
+  site.mend();
+  site.has_other_groups = true;
+  site.run_for(3s);
+  EXPECT_EQ(replicas_running(2), 0);
+  site.expect_sales(next, first);
+}
+
+TEST_F(Recover, ALossInGroup0NeedsAWitnessToTheGroupsOrTheOperatorsCount) {
+  site.groups = 3;
+  site.has_other_groups = true;
+  wipe_and_start({0, 2, 4});
+  const auto plan = [&](size_t listed, size_t counted) {
+    return recovery::Plan{old, old, {}, true, {}, listed, false, 0, counted};
+  };
+  EXPECT_THAT(site.recover(plan(1, 0)).refusal, HasSubstr("--group-count"));
+  EXPECT_THAT(site.recover(plan(1, 3)).refusal, HasSubstr("your cluster file lists 1"));
+  EXPECT_THAT(site.recover(plan(2, 2)).refusal, HasSubstr("group 1 knows of group 2"));
+  site.others_are_silent = true;
+  EXPECT_THAT(site.recover(plan(3, 0)).refusal, HasSubstr("--group-count"));
+  EXPECT_EQ(replicas_running(0), 5);
+  site.others_are_silent = false;
+  site.expect_sales(old, expect_recovery(plan(3, 0), false));
+}
+
+// The second outranks the first, since it must pass a charter for a loss that was not needed.
+TEST_F(Recover, GenerationsThatDoNotDescendFromEachOtherBothStopOnceTheyMeet) {
+  cut_power({1, 2, 3, 4});
+  site.start(next);
+  const Generation first = expect_recovery({old, next, {}, true}, false);
+  site.expect_sales(next, first);
+  set_side({0, 10, 11, 12, 13, 14}, 1);
+  site.run_for(2s);
+  for (const Ip ip : {1, 2, 3}) site.host(ip).lend();
+  site.start(third);
+  until_it_says({old, third, {}, true}, "Accepting a loss").fiber.reset();
+  site.host(4).lend();
   expect_no_loss({old, third});
 
   site.mend();
@@ -425,6 +476,23 @@ INSTANTIATE_TEST_SUITE_P(Bugs, RecoveryPlanted,
                          testing::Values("fence_missing", "fence_forgotten", "quorum_of_fences",
                                          "charter_ignored"),
                          [](const auto& info) { return info.param; });
+
+// The bug, and the check that must notice it.
+class WitnessPlanted : public testing::TestWithParam<std::pair<const char*, const char*>> {};
+
+TEST_P(WitnessPlanted, IsCaught) {
+  const auto [name, check] = GetParam();
+  const PlantedBug bug(name);
+  for (uint64_t seed = 1; seed <= 400; ++seed) {
+    if (run_recovery_seed(seed).violation.value_or("").starts_with(check)) return;
+  }
+  FAIL() << "no seed has noticed it";
+}
+INSTANTIATE_TEST_SUITE_P(Bugs, WitnessPlanted,
+                         testing::Values(std::pair("witness_ignored", "left out"),
+                                         std::pair("no_loss_outranks", "left out"),
+                                         std::pair("file_is_believed", "forgotten group")),
+                         [](const auto& info) { return info.param.first; });
 
 }  // namespace
 }  // namespace tessera::sim

@@ -351,22 +351,20 @@ TEST_F(Settlements, TheCatalogueListsAgainWhatItLostAndNoRetryDoublesIt) {
   EXPECT_GT(create_in(1, "ball"), late);
 }
 
-// It should still be refused, but groups keep only the IDs that the last loss of group 0 skipped.
-TEST_F(Settlements, KnownIssue88ACreationThatOutlastsTwoLossesOfTheCatalogueIsNotRefused) {
+TEST_F(Settlements, ACreationThatOutlastsTwoLossesOfTheCatalogueIsRefused) {
   create_in(1, "play");
   const Cluster::Remains remains = cluster_.save(0);
   const api::EventId late = reserve(reservation("ball", 1));
   recover(remains);
   ASSERT_EQ(ask(late, creation()), api::Result{Status::kUnknownEvent});
   create_in(1, "fair");
+  const api::EventId between = reserve(reservation("gala", 1));
   recover(cluster_.save(0));
-  const bool refused = ask(late, creation()) == api::Result{Status::kUnknownEvent};
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused), "refused");
+  EXPECT_EQ(ask(late, creation()), api::Result{Status::kUnknownEvent});
+  EXPECT_EQ(ask(between, creation()), api::Result{Status::kOk});
 }
 
-// It should be reported as lost, but the settler believes that a settled group has what it was
-// sent.
-TEST_F(Settlements, KnownIssue89ALogThatTurnsUpLaterPointsToAGroupWhichLostTheEvent) {
+TEST_F(Settlements, ALogThatTurnsUpLaterAndPointsToAGroupWhichLostTheEventReportsItLost) {
   const api::EventId event = create_in(1);
   const std::array remains = {cluster_.save(0), cluster_.save(1), cluster_.save(2)};
   move(event, 2);
@@ -374,27 +372,22 @@ TEST_F(Settlements, KnownIssue89ALogThatTurnsUpLaterPointsToAGroupWhichLostTheEv
   for (const Cluster::Remains& left : remains) lose(left);
   for (const GroupId group : {0, 1, 2}) await_settlement(group);
   ASSERT_EQ(cluster_.seller_of(event), 1);
-  recover(later);
-  bool answered = false;
-  chief_.insist(event, api::ReadSeatMap{},
-                [&](const std::optional<api::Result>&, Stamp) { answered = true; });
-  cluster_.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
+  EXPECT_EQ(recover(later), (Findings{{event, Fate::kLost, 1}}));
+  EXPECT_EQ(ask(event, api::ReadSeatMap{}), api::Result{Status::kEventArchived});
 }
 
-// It should be listed without a name, but only the settler of group 0 reads the digests for that.
-TEST_F(Settlements, KnownIssue90AnArchivedEventThatTheCatalogueLostComesBackUnlisted) {
+TEST_F(Settlements, AnArchivedEventThatTheCatalogueLostComesBackListed) {
   create_in(1, "play");
   const Cluster::Remains catalogue = cluster_.save(0);
   const api::EventId event = create_in(1);
   const Cluster::Remains remains = cluster_.save(1);
   archive(event);
   recover(catalogue);
-  recover(remains);
+  EXPECT_EQ(recover(remains), (Findings{{event, Fate::kUnnamed, 1}}));
   ASSERT_EQ(cluster_.seller_of(event), 1);
   const bool listed = std::ranges::count(state_of_group(0).catalogue.listings(), event,
                                          &inventory::Catalogue::Listing::event) > 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(listed), "listed");
+  EXPECT_TRUE(listed);
 }
 
 class SeriesSettlements : public Settlements {
@@ -532,6 +525,15 @@ TEST_F(NewcomerSettlements, AWriteOffThatWasLostIsMadeAgain) {
   EXPECT_GT(buy(event_, 0), lost);
 }
 
+// Otherwise the machines that the loss left out could move an event to it.
+TEST_F(NewcomerSettlements, ItHasTheBarsOfEarlierLossesBeforeItSells) {
+  recover(cluster_.save(1));
+  ASSERT_EQ(state_of_group(3).losses.generation_of(1), Generation{});
+  movers_.hold_back({});
+  cluster_.run_until("its enrolment", kPatience, [&] { return cluster_.group(3).enrolled; });
+  EXPECT_EQ(state_of_group(3).losses.generation_of(1), cluster_.group(1).generation);
+}
+
 TEST_F(NewcomerSettlements, AGroupThatNeverStartedHoldsNoOtherUp) {
   faults_.black_out(3);
   EXPECT_EQ(recover(cluster_.save(1)), Findings());
@@ -551,6 +553,12 @@ class ForgottenGroupSettlements : public Settlements {
         10ms);
     event_ = create_in(0);
     remains_ = cluster_.save(0);
+    witness_ = cluster_.save(1);
+    // As `add-group` does.
+    for (const GroupId witness : {1, 2}) {
+      EXPECT_EQ(ask(api::group_scope(witness), api::ClaimGroup{{3}, kLogFormat}),
+                api::Result{Status::kOk});
+    }
     movers_.hold_back({});
     cluster_.run_until("its enrolment", kPatience, [&] { return cluster_.group(3).enrolled; });
     move(event_, 3);
@@ -561,6 +569,7 @@ class ForgottenGroupSettlements : public Settlements {
 
   api::EventId event_ = 0;
   Cluster::Remains remains_;
+  Cluster::Remains witness_;
 };
 
 TEST_F(ForgottenGroupSettlements, TheOperatorsFileBindsEverySettler) {
@@ -573,11 +582,22 @@ TEST_F(ForgottenGroupSettlements, TheOperatorsFileBindsEverySettler) {
   EXPECT_TRUE(is_sold(event_, 0));
 }
 
-// It should have one seller.
-TEST_F(ForgottenGroupSettlements, KnownIssue87AnEventHasTwoSellersIfThatFileIsAsOld) {
+TEST_F(ForgottenGroupSettlements, SoDoTheOtherGroupsIfThatFileIsAsOld) {
   cluster_.recover(remains_, 3);
-  EXPECT_THAT([&] { cluster_.run_for(5s); },
-              testing::ThrowsMessage<Violation>(testing::HasSubstr("one seller")));
+  cluster_.run_for(5s);
+  EXPECT_FALSE(settlement_of(0).settled);
+  movers_.shorten_file(0, kCount);
+  faults_.crash_leader(0);
+  EXPECT_EQ(await_settlement(0), (Findings{{event_, Fate::kMovedOn, 3}}));
+  EXPECT_TRUE(is_sold(event_, 0));
+}
+
+TEST_F(ForgottenGroupSettlements, AWitnessThatHasLostTheCountLearnsItAgainAsItSettles) {
+  cluster_.recover(remains_, kCount);
+  movers_.shorten_file(0, kCount);
+  await_settlement(0);
+  recover(witness_);
+  EXPECT_EQ(state_of_group(1).catalogue.noted_groups(), kCount);
 }
 
 TEST_F(Settlements, ALossEndsTheLeaseOfABackup) {

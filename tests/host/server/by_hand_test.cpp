@@ -70,7 +70,8 @@ class ByHand : public testing::Test {
     for (const auto& [id, process] : running_) status(id);
     const Ran refused = run_tessera({"recover", "-c", file_, "-g", "0"});
     EXPECT_TRUE(refused.code == 1 && mentions(refused.output, "--accept-loss")) << refused.output;
-    const Ran ran = run_tessera({"recover", "-c", file_, "-g", "0", "--accept-loss"});
+    const Ran ran =
+        run_tessera({"recover", "-c", file_, "-g", "0", "--accept-loss", "--group-count=1"});
     ASSERT_EQ(ran.code, 0) << ran.output;
     await_ready();
   }

@@ -91,6 +91,14 @@ void Cluster::recover(const Remains& remains, std::optional<GroupId> listed) {
   meta.membership = founding_membership(next.addresses.size());
   service::TicketService built(state, id, bytes_of(Tickets::kSecret));
   built.note_loss(next.generation, meta.index, true_time(now()), listed.value_or(size()));
+  // As the command hears them, from every other group that is ready.
+  for (const GroupId other : running()) {
+    if (other == id || !is_heard(other)) continue;
+    for (const api::Loss& loss : group(other).newest_state()->holdings().losses.all()) {
+      if (loss.group != id && !TESSERA_PLANTED("losses_unheard"))
+        built.custody().holdings().losses.add({loss.group, loss.generation});
+    }
+  }
   built.freeze(encode_meta(meta))();
   next.applied = meta.index;
   next.oracle.begin_after(remains.of->oracle, meta.index);

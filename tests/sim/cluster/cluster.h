@@ -73,6 +73,10 @@ class Cluster {
   // nothing: the old machines go on as they are, and only their sales no longer count.
   // The operator's cluster file has the first `listed` groups, or else all.
   void recover(const Remains& remains, std::optional<GroupId> listed = {});
+  // Whether the recovery of another group would learn what this one knows.
+  bool is_heard(GroupId id) {
+    return group(id).leader() != nullptr && group(id).newest_state() != nullptr;
+  }
   void watch_states(Watcher watcher) { watcher_ = std::move(watcher); }
 
   // The newest generation, and the one that was the newest at that time.

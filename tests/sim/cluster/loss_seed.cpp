@@ -153,13 +153,7 @@ class LossStory {
     }
     ++losses_;
     fate.is_down = true;
-    // Known issue 15: a settler can take old machines for their group, unless another remembers.
-    const bool has_witness = std::ranges::any_of(cluster_.running(), [&](GroupId other) {
-      return cluster_.group(other).generation == Generation{} && !fates_[other].is_down &&
-             !fates_[other].retires;
-    });
-    if (!has_witness) stop_old_machines();
-    const bool stops = fate.retires || random_.chance(0.6) || !has_witness;
+    const bool stops = fate.retires || random_.chance(0.6);
     if (stops) faults_.black_out(id);
     const size_t back = random_.skewed(0, fate.checkpoints.size() - 1);
     cluster_.scheduler().after(
@@ -178,6 +172,20 @@ class LossStory {
       return cluster_.scheduler().after(100ms, [this, remains] { recover(remains); });
     fates_[id].is_down = false;
     if (cluster_.group(id).state >= api::GroupState::kClosed) return restart(id);
+    // Known issue 15: a settler can take old machines for their group, if neither that group nor a
+    // third one can say that they were given up.
+    const auto remembers = [&](GroupId other) {
+      return other != id && cluster_.group(other).generation == Generation{} &&
+             !fates_[other].is_down && !fates_[other].retires;
+    };
+    const auto is_unheard = [&](GroupId other) {
+      return other != id && cluster_.group(other).generation != Generation{} &&
+             !cluster_.is_heard(other);
+    };
+    if (std::ranges::none_of(cluster_.running(), remembers) &&
+        std::ranges::any_of(cluster_.running(), is_unheard)) {
+      stop_old_machines();
+    }
     former_.push_back(&cluster_.group(id));
     cluster_.recover(remains);
     set_clocks(id);

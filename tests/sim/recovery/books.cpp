@@ -89,6 +89,14 @@ bool Books::has_kept_all(Generation earlier, Generation later) const {
                              [&start](const auto& sale) { return start.contains(sale.second); });
 }
 
+Generation Books::newest_loss() const {
+  Generation newest{};
+  for (const auto& [generation, record] : generations_) {
+    if (!record.confirmed.empty()) newest = std::max(newest, record.floor);
+  }
+  return newest;
+}
+
 uint64_t Books::sales(Generation generation) const {
   const auto found = generations_.find(generation);
   return found == generations_.end() ? 0 : found->second.confirmed.size();

@@ -27,6 +27,11 @@ class Books {
 
   // Whether the later one began with all that the earlier confirmed, though it may have lost some.
   [[nodiscard]] bool has_kept_all(Generation earlier, Generation later) const;
+  // The last accepted loss that a generation goes on from, and the highest of any that has sold.
+  [[nodiscard]] Generation floor_of(Generation generation) const {
+    return generations_.at(generation).floor;
+  }
+  [[nodiscard]] Generation newest_loss() const;
   [[nodiscard]] uint64_t sales(Generation generation) const;
   [[nodiscard]] uint64_t all_sales() const;
 

@@ -232,6 +232,9 @@ class Host::Hold final : private recovery::HolderPorts {
   }
 
   void build(const recovery::Build& build, Done done) override {
+    require(!build.lossy || build.groups == site_.groups,
+            "forgotten group: a loss is to settle with {} groups of {}", build.groups,
+            site_.groups);
     const auto job = [this, build] {
       const recovery::Tail& best =
           (build.log_from.empty() ? *this : remote(build.log_from)).directory_.tail();

@@ -15,6 +15,8 @@ class RecoveryPlay {
         loses_disks_(random_.chance(0.4)),
         files_{site.names(0)} {
     site.has_other_groups = random_.chance(0.5);
+    site.others_forget_gossip = random_.chance(0.7);
+    site.groups = site.has_other_groups ? 3 : 1;
     site.call_loss = random_.one_of({0.0, 0.0, 0.02});
     site.late_fences = random_.one_of({0.0, 0.2});
     site.fabric.weather().loss = random_.one_of({0.0, 0.01});
@@ -22,6 +24,8 @@ class RecoveryPlay {
   }
 
   void run() {
+    // Most later states have too few sound machines for it.
+    if (random_.chance(0.3)) recover_those_left_out();
     for (uint64_t steps = random_.between(4, 16); steps > 0; --steps) {
       step();
       site_.run_for(random_.skewed(1ms, 1500ms));
@@ -44,7 +48,7 @@ class RecoveryPlay {
   }
 
   void step() {
-    switch (random_.below(13)) {
+    switch (random_.below(14)) {
       case 0:
       case 1:
       case 2:
@@ -66,9 +70,20 @@ class RecoveryPlay {
         return hide_a_rollback();
       case 11:
         return hide_a_generation();
+      case 12:
+        return recover_those_left_out();
       default:
         site_.mend();
     }
+  }
+
+  // The operator's cluster file may lack groups. One who is asked for their number knows it.
+  void begin(Recovering command) {
+    command.plan.groups = random_.chance(0.7) ? site_.groups : random_.one_of<size_t>({1, 1, 2});
+    command.plan.groups = std::min(command.plan.groups, site_.groups);
+    if (random_.chance(command.plan.groups == site_.groups ? 0.9 : 0.3))
+      command.plan.counted_groups = site_.groups;
+    site_.begin(std::move(command));
   }
 
   void begin_command(int side) {
@@ -93,7 +108,7 @@ class RecoveryPlay {
       command.on_line = [this, number](std::string_view /*line*/) { strike_within(number); };
     }
     files_.push_back(command.plan.names);
-    site_.begin(std::move(command));
+    begin(std::move(command));
     if (random_.chance(0.5)) site_.run_for(2s);
   }
 
@@ -122,8 +137,8 @@ class RecoveryPlay {
     TESSERA_MARK("second operator within a recovery");
     const Site::Names names = site_.names(static_cast<int>(random_.between(0, 3)));
     site_.start(names);
-    site_.begin({.plan = {random_.element(files_), names},
-                 .clock_error = random_.one_of<Duration>({0us, -50min, 1h})});
+    begin({.plan = {random_.element(files_), names},
+           .clock_error = random_.one_of<Duration>({0us, -50min, 1h})});
     files_.push_back(names);
   }
 
@@ -212,10 +227,32 @@ class RecoveryPlay {
     for (const Site::Names& names : {site_.names(rack), site_.names(rack + 1)}) {
       site_.start(names);
       files_.push_back(names);
-      site_.begin({.plan = {listed, names}});
+      begin({.plan = {listed, names}});
       site_.run_for(random_.between(0us, 3s));
       for (Host* host : members()) site_.set_side(*host, 1);
     }
+  }
+
+  // A loss is accepted with one survivor. Its new machines are then cut off, and an operator with
+  // the old cluster file recovers from the others.
+  void recover_those_left_out() {
+    if (!loses_disks_ || std::exchange(has_left_some_out_, true)) return;
+    const Site::Names listed = files_.back();
+    const std::vector<Host*> old = members();
+    const auto missing = std::span(old).subspan(1);
+    site_.mend();
+    old.front()->start();
+    for (Host* host : missing) host->cut_power();
+    site_.start(files_.emplace_back(site_.names(4)));
+    site_.begin(
+        {.plan = {listed, files_.back(), {}, true, {}, site_.groups, false, 0, site_.groups}});
+    site_.run_for(random_.between(3s, 6s));
+    for (Host* host : site_.hosts()) site_.set_side(*host, std::ranges::count(missing, host) == 0);
+    const bool lend = random_.chance(0.8);
+    for (Host* host : missing) lend ? host->lend() : host->start();
+    site_.start(files_.emplace_back(site_.names(5)));
+    begin({.plan = {listed, files_.back(), {}, random_.chance(0.2)}});
+    site_.run_for(random_.between(2s, 5s));
   }
 
   // What the runbook says: start all machines, and add a flag only when the command asks for it.
@@ -231,6 +268,7 @@ class RecoveryPlay {
       host->set_file(files_.back());
     }
     recovery::Plan plan{random_.element(files_), files_.back()};
+    plan.groups = plan.counted_groups = site_.groups;
     for (Host* host : site_.hosts()) {
       host->disk().repair();
       if (!host->runs_replica()) host->kill();
@@ -264,6 +302,7 @@ class RecoveryPlay {
   Random& random_;
   bool loses_disks_;
   bool has_rolled_back_ = false;
+  bool has_left_some_out_ = false;
   bool is_over_ = false;
   std::vector<Site::Names> files_;  // Each cluster file that there has been.
   std::vector<std::pair<Host*, Host::Image>> images_;

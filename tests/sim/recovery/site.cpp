@@ -2,6 +2,7 @@
 
 #include "sim/harness/violation.h"
 #include "tessera/base/codec.h"
+#include "tessera/base/hooks.h"
 #include "tessera/replication/channel/channel.h"
 
 namespace tessera::sim {
@@ -101,9 +102,19 @@ class Site::Ports final : public recovery::RecovererPorts {
     return *answers;
   }
 
-  bool are_other_groups_silent() override { return site_.others_are_silent; }
+  recovery::OtherGroups call_other_groups(const recovery::Call& /*call*/) override {
+    if (!site_.lists_others(command_.plan)) return {};
+    if (site_.others_are_silent) return {{1, {std::nullopt}}};
+    recovery::Holding witness{.testimony = recovery::Testimony{true, site_.groups}};
+    witness.log.history.format = kLogFormat;
+    if (const Generation loss = site_.books.newest_loss(); loss != Generation{})
+      witness.testimony->losses = {{0, loss}};
+    return {{1, {witness}}};
+  }
   recovery::Charter ask_other_groups() override {
-    return site_.others_are_silent ? recovery::Charter{} : site_.known_to_others;
+    const bool is_told = site_.lists_others(command_.plan) && !site_.others_are_silent &&
+                         !site_.others_forget_gossip;
+    return is_told ? site_.known_to_others : recovery::Charter{};
   }
 
  private:
@@ -181,7 +192,9 @@ Recovering& Site::begin(Recovering command) {
   kept.fiber = std::make_unique<Fiber>(scheduler, [this, &kept](Fiber& fiber) {
     Ports ports(*this, kept, fiber);
     try {
+      const Generation loss = books.newest_loss();
       kept.outcome = recovery::recover(kept.plan, ports);
+      check_rank(kept, loss);
     } catch (const Violation&) {
       throw;
     } catch (const std::runtime_error& error) {
@@ -190,6 +203,24 @@ Recovering& Site::begin(Recovering command) {
     scheduler.trace(1, "operator ends: {}", kept.outcome ? "done" : kept.refusal);
   });
   return kept;
+}
+
+void Site::check_rank(const Recovering& command, Generation loss) const {
+  if (!command.outcome->founded) return;
+  const Generation generation = command.outcome->generation;
+  const Generation floor = books.floor_of(generation);
+  if (floor == generation || floor >= loss) return;
+  TESSERA_MARK("machines that a loss left out are recovered");
+  require(!lists_others(command.plan), "left out: generation {} ignores the loss that began {}",
+          number(generation), number(loss));
+  // It has had to pass any charter that such a command has left behind.
+  const auto was_cut_short = [](const Recovering& other) {
+    return other.plan.accept_loss && !other.outcome;
+  };
+  const bool share_a_second = number(floor) >> 32 == number(loss) >> 32;
+  require(generation < loss || share_a_second || std::ranges::any_of(commands_, was_cut_short),
+          "left out: generation {} outranks the loss that began {}", number(generation),
+          number(loss));
 }
 
 const Recovering& Site::recover(recovery::Plan plan, int side) {

@@ -77,6 +77,9 @@ class Site {
   bool has_other_groups = false;
   recovery::Charter known_to_others;
   bool others_are_silent = false;  // Towards operators.
+  // They tell operators only what they have logged: each loss before it sells, and `groups`.
+  bool others_forget_gossip = false;
+  size_t groups = 0;  // If it is not 0, a loss must settle with so many.
   double call_loss = 0;
   double late_fences = 0;  // The share of PutFences that come again, much later.
 
@@ -85,6 +88,12 @@ class Site {
   class Ports;
 
   void gossip();
+  // Whether that operator's cluster file lists another group.
+  [[nodiscard]] bool lists_others(const recovery::Plan& plan) const {
+    return has_other_groups && plan.groups != 1;
+  }
+  // `loss` had sold before the command began.
+  void check_rank(const Recovering& command, Generation loss) const;
 
   std::map<Generation, std::unique_ptr<Oracle>> oracles_;
   std::map<Ip, std::unique_ptr<Host>> hosts_;

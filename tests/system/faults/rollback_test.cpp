@@ -104,7 +104,8 @@ class Rollbacks : public Rig {
     const Ran refused = run({"recover", "-g0", "--accept-loss"});
     EXPECT_TRUE(refused.code == 1 && mentions(refused.output, "--from")) << refused.output;
     const std::string& chosen = cluster->config().groups[0].names[a];
-    const Ran recovered = run({"recover", "-g0", "--accept-loss", "--from", chosen});
+    const Ran recovered =
+        run({"recover", "-g0", "--accept-loss", "--group-count=1", "--from", chosen});
     ASSERT_EQ(recovered.code, 0) << recovered.output;
     await_ready(all);
     power_cut({a, b});
@@ -170,7 +171,7 @@ TEST_F(Rollbacks, ThatAPeerRemembersGoOnAtTheOperatorsWord) {
        {run({"vouch", "-g0", "-r" + std::to_string(c), "--yes"}), run({"recover", "-g0"})}) {
     EXPECT_TRUE(refused.code == 1 && mentions(refused.output, "--accept-loss")) << refused.output;
   }
-  const Ran recovered = run({"recover", "-g0", "--accept-loss"});
+  const Ran recovered = run({"recover", "-g0", "--accept-loss", "--group-count=1"});
   ASSERT_EQ(recovered.code, 0) << recovered.output;
   await_ready({a, b, c});
 }

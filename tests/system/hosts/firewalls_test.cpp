@@ -133,7 +133,8 @@ TEST_F(Firewalls, RecoverBringsBackAGroupWhoseMarksAreAllLost) {
     std::filesystem::remove_all(setup.folder / "marks");
     restart({c, d, e});
     expect_refusal_on_e({"recover", "-g0"}, "--accept-loss");
-    const Ran recovered = run_on(machine(e), {"recover", "-g0", "--accept-loss"});
+    const Ran recovered =
+        run_on(machine(e), {"recover", "-g0", "--accept-loss", "--group-count=1"});
     EXPECT_EQ(recovered.code, 0) << recovered.output;
     await_leader_among({c, d, e});
   });

@@ -1,5 +1,9 @@
 """Group 0 goes back to machines that it has left, while events move between groups."""
 
+import os
+import shutil
+import tempfile
+
 import scenario
 from machines import (Machine, bring_up, hold, move_by_recover, places_of, promise_the_sale,
                       recover, recover_with_loss, sell, start_and_hear, stop)
@@ -103,7 +107,7 @@ def test_the_group_sells_nothing_until_a_silent_one_has_answered():
     lose(cluster, old, lambda new: (move_gala(cluster, to=1), sell(cluster)))
     cluster.stop(*((1, replica) for replica in range(3)))
     recovering = cluster.spawn("recover", "recover", "-c", cluster.file, "-g", 0, places_of(old),
-                               "--accept-loss")
+                               "--accept-loss", "--group-count", 2)
     eventually(lambda: "group 1" in (cluster.folder / "recover.out").read_text(), "its name")
     promise(hold(cluster, timeout="2s").returncode != 0, "the seat was held again")
     recovering.kill()
@@ -165,7 +169,7 @@ def test_an_event_that_went_to_a_group_which_the_file_lacks_has_one_seller():
     promise_one_seller(cluster, web, old)
 
 
-def test_status_says_that_two_groups_sell_an_event_after_a_recovery_that_forgot_one() -> None:
+def test_a_forgotten_group_takes_a_false_count_and_status_then_says_so() -> None:
     cluster, old = with_gala_in_group_0(groups=1)
 
     def work(new: list[Machine]) -> None:
@@ -180,7 +184,10 @@ def test_status_says_that_two_groups_sell_an_event_after_a_recovery_that_forgot_
 
     lose(cluster, old, work, with_the_new_file=False)
     stale = old[0].as_a_stale_caller()
-    recover(cluster, places_of(old), "--accept-loss", **stale)
+    for count, refusal in ((), "add --group-count"), (("--group-count", 2), "file lists 1"):
+        refused = recover(cluster, places_of(old), "--accept-loss", *count, check=False, **stale)
+        promise(refused.returncode == 1 and refusal in refused.stderr, refused)
+    recover(cluster, places_of(old), "--accept-loss", "--group-count", 1, **stale)  # That is false.
     cluster.start(1, 0)
     present = cluster.file.read_text()
     stale["file"].write_text(stale["file"].read_text() + present[present.rindex("[[group]]"):])
@@ -228,6 +235,45 @@ def test_no_loss_is_promised_until_another_group_runs_or_lends() -> None:
         eventually(lambda: "Lending" in log.read_text(), "a lender")
     promise("Nothing was lost" in recover(cluster, places_of(new)).stdout, "it reports a loss")
     promise_the_sale(cluster)
+
+
+def lend_group_1(cluster: Cluster) -> None:
+    """Its hosts have lost all that they had heard, and have only their logs."""
+    cluster.stop(*((1, replica) for replica in range(3)))
+    for replica in range(3):
+        forgetful = os.environ | {"XDG_STATE_HOME": tempfile.mkdtemp(dir=cluster.folder)}
+        cluster.spawn(f"lender-{replica}", "recover", "-c", cluster.folder / "old.toml", "--lend",
+                      cluster.data(1, replica), env=forgetful)
+        log = cluster.folder / f"lender-{replica}.out"
+        eventually(lambda: "Lending" in log.read_text(), "a lender")
+
+
+def test_another_groups_log_tells_of_a_loss_that_left_these_machines_out() -> None:
+    cluster, old = with_gala_in_group_0()
+    shutil.copy(cluster.file, cluster.folder / "old.toml")
+    stop(*old)
+    copies = [machine.copy(site=2) for machine in old]
+    start_and_hear(*copies)
+    recover(cluster, "--accept-loss")
+    sell(cluster)
+    stop(*copies)
+    lend_group_1(cluster)
+    for machine in old:
+        machine.lend()
+    new = [machine.successor(site=3) for machine in old]
+    start_and_hear(*new)
+    refused = recover(cluster, places_of(new), check=False, **old[0].as_a_stale_caller())
+    promise(refused.returncode == 1 and "does not continue it" in refused.stderr, refused)
+
+
+def test_another_groups_log_tells_of_a_group_that_was_added() -> None:
+    cluster, old = with_gala_in_group_0()
+    shutil.copy(cluster.file, cluster.folder / "old.toml")
+    lose(cluster, old, lambda new: cluster("add-group", "127.1.2.1:10200"), with_the_new_file=False)
+    lend_group_1(cluster)
+    refused = recover(cluster, places_of(old), "--accept-loss", "--group-count", 2, check=False,
+                      **old[0].as_a_stale_caller())
+    promise("group 1 knows of group 2" in refused.stderr, refused)
 
 
 scenario.main()

@@ -184,10 +184,14 @@ def recover(cluster, *words, **options):
     return cluster("recover", "-g", 0, *words, **options)
 
 
+def loss_flags(cluster):
+    return "--accept-loss", "--group-count", cluster.file.read_text().count("[[group]]")
+
+
 def recover_with_loss(cluster, *words):
     refused = recover(cluster, *words, check=False)
     promise(refused.returncode == 1 and "--accept-loss" in refused.stderr, refused)
-    return recover(cluster, *words, "--accept-loss")
+    return recover(cluster, *words, *loss_flags(cluster))
 
 
 def move_by_recover(cluster, old, moving):

@@ -89,7 +89,7 @@ def test_they_do_not_stop_a_group_whose_two_histories_have_been_mended():
     eventually(lambda: all(one.metric("diverged") for one in (a, b, c)), "the stops")
     tape = record(2, least=1)
     d.stop()
-    recover(cluster, "--accept-loss", "--from", a.address)
+    recover(cluster, "--accept-loss", "--group-count", 1, "--from", a.address)
     play(tape).join()
     promise("conflict" in hold(cluster, 4).stdout, "the group does not answer with its sale")
     promise(not any(one.metric("diverged") for one in (a, b, c)), "it has stopped again")

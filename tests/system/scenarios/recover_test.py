@@ -152,7 +152,7 @@ def test_every_later_run_tells_of_a_loss() -> None:
     old.stop()
     copy = old.copy(site=2)
     start_and_hear(copy)
-    assert "Sales after" in recover(cluster, "--accept-loss").stdout
+    assert "Sales after" in recover(cluster, "--accept-loss", "--group-count", 1).stdout
     again = recover(cluster).stdout
     assert "gave up sales" in again and "already has a leader" in again, again
     sell(cluster, 3)
@@ -186,6 +186,7 @@ def test_bad_input_changes_nothing() -> None:
                         (("--group", 0, "a:1000,b:1000"), "as many addresses"),
                         (("--group", 0, "a:1000,a:1000,c:1000"), "a:1000"),
                         (("--group", 0, "--old", "nonsense"), "nonsense"),
+                        (("--group", 0, "--group-count", 0), "--group-count"),
                         (("--lend", "empty"), "identity"),
                         (("--lend", cluster.data(0, 0), "--listen", "127.0.0.1:5000"), "in use")):
         done = cluster("recover", *words, check=False)

@@ -25,7 +25,7 @@ def test_a_copy_of_the_leader_changes_nothing():
     cluster.spawn("copy", "recover", "--lend", "copy", "--marks", "new", "-c", cluster.file,
                   "--listen", address)
     eventually(lambda: "Lending" in (cluster.folder / "copy.out").read_text(), "the lending")
-    done = recover(cluster, "--old", address, "--accept-loss", check=False)
+    done = recover(cluster, "--old", address, "--accept-loss", "--group-count", 1, check=False)
     promise("already has a leader" in done.stdout, done)
     assert has_order(cluster, 1)
 

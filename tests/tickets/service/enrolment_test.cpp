@@ -201,6 +201,24 @@ TEST_F(Enrolment, WhicheverGroup0LogsFirstStands) {
   EXPECT_EQ(heir.take(moves::Enlist{1}), taken_);
 }
 
+TEST_F(Enrolment, EveryGroupLogsAClaimOnlyAfterTheSwitch) {
+  EXPECT_EQ(GroupLog(1, 5).ask(api::ClaimGroup{{2, {"a:1"}}, 5}), invalid_);
+  GroupLog witness(1, 6);
+  EXPECT_EQ(witness.ask(api::ClaimGroup{{UINT16_MAX}, 6}), invalid_);
+  ASSERT_EQ(witness.ask(api::ClaimGroup{{2, {"a:1"}}, 6}), ok_);
+  witness.restart();
+  EXPECT_EQ(std::get<api::GroupInfo>(witness.ask(api::ReadGroup{})).roster.count, 3);
+}
+
+TEST_F(Enrolment, ALateGroupIsToldOfThoseThatWereAddedAfterIt) {
+  for (const uint8_t format : {5, 6}) {
+    GroupLog heir(0, format);
+    ASSERT_EQ(heir.ask(api::ClaimGroup{{2, {"a:1"}}, format}), ok_);
+    const api::StepTaken briefed{.answer = encode(moves::Briefing{.groups = 3})};
+    EXPECT_EQ(heir.take(moves::Enlist{1}), format == 6 ? api::Result{briefed} : taken_);
+  }
+}
+
 TEST_F(Enrolment, NoPartOfAWriteOffArchivesTheEventOfAGroupThatMayYetBeAccepted) {
   GroupLog heir(0);
   const api::EventId event = api::event_id(1, 1);

@@ -11,6 +11,7 @@
 #include "tessera/host/client/client.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/config/zones.h"
+#include "tessera/host/net/gazetteer.h"
 #include "tessera/host/net/poll.h"
 #include "tessera/replication/recovery/recoverer.h"
 
@@ -27,6 +28,7 @@ struct RecoverFlags {
   std::vector<std::string> old;
   std::string from;
   bool accept_loss = false;
+  size_t group_count = 0;
   std::string lend;
   std::string marks;
   std::string name;
@@ -55,22 +57,21 @@ class RealRecovererPorts final : public recovery::RecovererPorts {
     return answers;
   }
 
-  bool are_other_groups_silent() override {
-    bool has_others = false;
-    for (size_t other = 0; other < client_.cluster().groups.size(); ++other) {
-      if (other == group_ || client_.cluster().groups[other].retired) continue;
-      has_others = true;
-      const auto answers = client_.call_all(client_.targets(other), recovery::Call{});
-      const size_t with_files = std::ranges::count_if(answers, [](const auto& answer) {
-        return answer.value && answer.value->log.last > Index{};
-      });
-      if (with_files >= majority_of(answers.size())) return false;
-    }
-    return has_others;
+  recovery::OtherGroups call_other_groups(const recovery::Call& call) override {
+    std::vector<admin::Target> targets = client_.all_targets();
+    std::erase_if(targets, [this](admin::Target target) { return target.group == group_; });
+    auto answers = client_.call_all(targets, call);
+    recovery::OtherGroups others;
+    for (size_t i = 0; i < targets.size(); ++i)
+      others[targets[i].group].push_back(std::move(answers[i].value));
+    return others;
   }
 
   recovery::Charter ask_other_groups() override {
-    const std::optional<Whereabouts> heard = client_.ask_around(group_);
+    // This host remembers too.
+    net::Gazetteer known(net::Gazetteer::file_for(client_.cluster().id, KeyKind::kOperator));
+    if (const std::optional<Whereabouts> told = client_.ask_around(group_)) known.learn(*told);
+    const std::optional<Whereabouts> heard = known.of(group_);
     if (!heard) return {};
     return recovery::hearsay(heard->generation, heard->members,
                              client_.cluster().groups[group_].names);
@@ -138,6 +139,11 @@ void report(GroupId group, const recovery::Plan& plan, const recovery::Outcome& 
   if (!outcome.founded)
     return fmt::print("Group {} already has a leader at those addresses.\n", group);
   std::string verdict = has_lost ? "Nothing has been lost since then" : "Nothing was lost";
+  if (!outcome.has_witness) {
+    verdict +=
+        " from the machines that it has fenced. No other group can say whether an earlier "
+        "--accept-loss has left those out";
+  }
   if (outcome.lost_after) verdict = recovery::describe_loss(plan, outcome.lost_after);
   fmt::print("Group {} sells again, in generation {}. {}.\n", group, number(outcome.generation),
              verdict);
@@ -184,7 +190,9 @@ void recover_group(const RecoverFlags& flags) {
                             .accept_loss = flags.accept_loss,
                             .from = flags.from,
                             .groups = file.groups.size(),
-                            .in_place = flags.addresses.empty()};
+                            .in_place = flags.addresses.empty(),
+                            .group = group,
+                            .counted_groups = flags.group_count};
   const recovery::Outcome outcome = recovery::recover(plan, ports);
   if (planned != listed) {
     config::edit_cluster(flags.cluster.file,
@@ -235,6 +243,10 @@ void add_recover(CLI::App& app, const admin::Build& build) {
         command.add_flag(
             "--accept-loss", flags->accept_loss,
             "Go on even if too few replicas can be fenced, and give up their last sales"),
+        command
+            .add_option("--group-count", flags->group_count,
+                        "How many groups the cluster has ever had, if group 0 may have forgotten")
+            ->check(CLI::Range(size_t{1}, size_t{config::kMaxGroups})),
         command.add_option("--from", flags->from,
                            "If there are two histories: the machine whose history is to stand")}) {
     option->excludes(lend_flag);

@@ -10,6 +10,9 @@
 namespace tessera::client {
 namespace {
 
+// Well over a change of leader.
+constexpr Duration kWitnessTimeout = 10s;
+
 std::string silence_of(const Reply& reply) {
   return fmt::format("group 0 does not answer ({}), and only it knows which groups there are{}{}",
                      name_of(reply.cause), reply.detail.empty() ? "" : ": ", reply.detail);
@@ -26,6 +29,29 @@ std::string describe_lack(const api::Roster& roster, size_t listed) {
         fmt::format(". If no file has that group, write it off: tessera group retire {}", listed);
   }
   return text;
+}
+
+// The other groups that must log a new one. Until the switch none does.
+std::vector<GroupId> witnesses_of(Client& client, const config::Cluster& grown, uint8_t format) {
+  if (format < api::kSettlementFormat) return {};
+  const api::Roster roster = read_roster(client);
+  std::vector<GroupId> groups = roster.begun;
+  std::erase_if(groups, [&](GroupId group) {
+    return group == api::kHeir || size_t{group} + 1 >= grown.groups.size() ||
+           grown.groups[group].retired || roster.is_gone(group);
+  });
+  return groups;
+}
+
+void tell_witnesses(Client& client, const config::Cluster& grown, const api::ClaimGroup& claim) {
+  for (const GroupId group : witnesses_of(client, grown, claim.format)) {
+    const Reply reply = client.call({api::group_scope(group), claim});
+    if (reply.outcome == Outcome::kDone) continue;
+    throw std::runtime_error(fmt::format(
+        "group {} must record the new group, but {}. Then repeat the command", group,
+        reply.is(api::Status::kInvalid) ? "has an older format. Run `tessera upgrade finish`"
+                                        : "does not answer. Bring it back"));
+  }
 }
 
 void compare(const api::Roster& roster, const config::Cluster& file) {
@@ -65,8 +91,15 @@ void claim_last_group(Client& client, const config::Cluster& grown, uint8_t form
   const auto group = static_cast<GroupId>(grown.groups.size() - 1);
   api::ClaimGroup claim{{group, grown.groups[group].names}};
   claim.format = api::format_as_named(format);
+  // A claim makes every cluster file old, so it is made only if the rest is likely to work.
+  for (const GroupId witness : witnesses_of(client, grown, format)) {
+    if (state_of(client, witness, kWitnessTimeout)) continue;
+    throw std::runtime_error(fmt::format(
+        "group {} must record the new group, but does not answer. Nothing has been changed",
+        witness));
+  }
   const Reply reply = client.call({.command = claim});
-  if (reply.outcome == Outcome::kDone) return;
+  if (reply.outcome == Outcome::kDone) return tell_witnesses(client, grown, claim);
   if (reply.is(api::Status::kInvalid))
     throw std::runtime_error("group 0 has just switched its format. Repeat the command");
   if (!reply.result) throw std::runtime_error(silence_of(reply));

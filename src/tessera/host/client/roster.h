@@ -22,7 +22,8 @@ void require_every_group_heard_of(Client& client, const config::Cluster& file);
 
 // Takes the number of the last group of `grown`, which is to begin in `format`. Throws too if the
 // cluster has given that number out, or group 0 has another format. `was_listed` says that the
-// cluster file already has the group.
+// cluster file already has the group. From api::kSettlementFormat every group that has begun must
+// log it.
 void claim_last_group(Client& client, const config::Cluster& grown, uint8_t format,
                       bool was_listed);
 

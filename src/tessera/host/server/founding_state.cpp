@@ -8,6 +8,7 @@
 #include "tessera/host/server/recover.h"
 #include "tessera/host/server/side_by_side.h"
 #include "tessera/host/storage/real_disk.h"
+#include "tessera/tickets/moves/custody.h"
 
 namespace tessera::server {
 namespace {
@@ -137,8 +138,11 @@ void FoundingState::build_on(const std::shared_ptr<state::Backend>& backend,
   const CheckpointMeta end =
       recovery::replay(service, meta ? meta_or_rejoin(*meta) : CheckpointMeta{}, directory_.tail(),
                        fetched ? *fetched : directory_.tail(), build);
-  if (build.lossy)
+  if (build.lossy) {
     service.note_loss(build.lineage.generation, end.index, net::wall_clock(), build.groups);
+    for (const auto [group, generation] : build.losses)
+      service.custody().holdings().losses.add({group, generation});
+  }
   service.freeze(encode_meta(recovery::founding_meta(end, build)))();
 }
 

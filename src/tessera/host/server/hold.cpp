@@ -10,6 +10,7 @@
 #include "tessera/host/server/founding_state.h"
 #include "tessera/host/server/marks_folder.h"
 #include "tessera/host/server/recover.h"
+#include "tessera/host/server/testimony.h"
 
 namespace tessera::server {
 namespace {
@@ -46,6 +47,8 @@ class Hold final : private recovery::HolderPorts {
 
   void run() {
     if (how_.charter) holder_.on_call({recovery::PutFence{*how_.charter}});
+    if (how_.lent && options_.cluster.groups.size() > 1 && directory_.fence().charters.empty())
+      testimony_ = testimony_of(directory_, options_);
     announce(holder_.on_call({}));
     link_.discard_waiting();
     while (!over_) {
@@ -114,6 +117,8 @@ class Hold final : private recovery::HolderPorts {
       recovery::Holding holding = holder_.on_call(*call);
       holding.groups = whereabouts_.groups().size();
       holding.groups_known = whereabouts_.groups_known();
+      // Once it is fenced, a later generation may log what these files lack.
+      if (holding.charters.empty()) holding.testimony = testimony_;
       respond({encode(holding)});
     } else if (const auto* where = std::get_if<admin::GetWhereabouts>(&request)) {
       respond({encode(whereabouts_.gazetteer()->of(where->group))});
@@ -196,6 +201,7 @@ class Hold final : private recovery::HolderPorts {
   net::Mailbox mailbox_;
   holding::HeldDirectory directory_;
   recovery::Holder holder_;
+  std::optional<recovery::Testimony> testimony_;
   admin::Responder responder_;
   FoundingState founding_{options_, directory_, mailbox_};
   std::optional<admin::Client> client_;  // Belongs to `asker_`.

@@ -9,6 +9,7 @@
 #include "tessera/host/os/clock.h"
 #include "tessera/host/server/hold.h"
 #include "tessera/host/server/sales_tally.h"
+#include "tessera/host/server/testimony.h"
 #include "tessera/replication/recovery/holder.h"
 #include "tessera/replication/recovery/logs.h"
 #include "tessera/tickets/moves/custody.h"
@@ -272,7 +273,13 @@ void OperatorHandler::handle(const recovery::Call& call,
   holding.groups = host_.whereabouts.groups().size();
   holding.groups_known = host_.whereabouts.groups_known();
   holding.has_set_aside = set_aside_.status() != admin::SetAside::kNone;
-  respond({.value = std::move(holding)});
+  const auto* survey = std::get_if<recovery::Survey>(&call.step);
+  if (survey == nullptr || !survey->wants_testimony || holding.phase != recovery::Phase::kReady)
+    return respond({.value = std::move(holding)});
+  machine_.visit([&home = machine_.home(), holding, respond](moves::Custody& custody) mutable {
+    holding.testimony = testimony_of(custody);
+    home.post([holding = std::move(holding), respond] { respond({.value = holding}); });
+  });
 }
 
 }  // namespace tessera::server

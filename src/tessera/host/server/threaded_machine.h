@@ -43,6 +43,8 @@ class ThreadedMachine final : public Machine, public Snapshots {
     apply_.post([this, work = std::move(work)] { work(service_.custody()); });
   }
   void on_apply_thread(Worker::Task task) { apply_.post(std::move(task)); }
+  // Where such work posts what it has for the replica's thread.
+  [[nodiscard]] net::Mailbox& home() const { return home_; }
   // For disk work that nothing waits for.
   void in_background(Worker::Task task) { files_.post(std::move(task)); }
   // Throws if the state has failed in work that nobody waits for. Call a few times a second.

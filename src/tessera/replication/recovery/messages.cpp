@@ -18,6 +18,11 @@ Charter hearsay(Generation generation, const Membership& members, std::vector<st
   return hearsay(generation, listed);
 }
 
+// Two operators draw the same once in 67 million times, and over 60 such steps fit in a second.
+Generation generation_just_after(Generation highest, uint64_t random) {
+  return Generation{number(highest) + 1 + (random >> 38)};
+}
+
 Incarnation founder_for(Generation generation, std::string_view name, Incarnation present) {
   // The top bit keeps it apart from kNone and kFounder.
   return Incarnation{digest_of(encode(generation, name, present)).words[0] | uint64_t{1} << 63};

@@ -31,6 +31,10 @@ Charter hearsay(Generation generation, const std::vector<std::string>& names);
 // With the names that those members have, for a host whose cluster file has `listed`.
 Charter hearsay(Generation generation, const Membership& members, std::vector<std::string> listed);
 
+// For a recovery without loss, which only goes on with what its machines have. Unlike
+// generation_after, it stays below any accepted loss that has left those machines out.
+Generation generation_just_after(Generation highest, uint64_t random);
+
 // The incarnation that the directory at `name` gets if it founds that generation. A directory that
 // still has its `present` one thereby shows that it has not.
 Incarnation founder_for(Generation generation, std::string_view name, Incarnation present);
@@ -67,6 +71,20 @@ enum class Phase : uint8_t {
 // Of the last Build or Fetch.
 enum class Work : uint8_t { kNone, kBusy, kDone, kFailed };
 
+// The generation that began when an operator last accepted a loss in that group.
+struct LastLoss {
+  GroupId group = 0;
+  Generation generation{};
+};
+
+// What a machine's log says of the whole cluster, for the recovery of another group.
+struct Testimony {
+  using Growable = void;
+  bool is_whole = false;  // Its group has been told of every loss, and has forgotten none.
+  size_t groups = 0;
+  std::vector<LastLoss> losses;
+};
+
 // The answer to every call.
 struct Holding {
   using Growable = void;
@@ -90,6 +108,8 @@ struct Holding {
   std::string failure;
   size_t groups = SIZE_MAX;  // How many its cluster file lists, if it says. Any phase may.
   size_t groups_known = 0;   // The same, or more if a later group has called it.
+  // If a Survey asks for it, from a replica that is ready or a lender that is not fenced.
+  std::optional<Testimony> testimony;
 
   [[nodiscard]] bool is_fenced_for(Generation generation) const {
     return !charters.empty() && charters.back().generation == generation;
@@ -103,6 +123,7 @@ struct Holding {
 
 struct Survey {
   using Growable = void;
+  bool wants_testimony = false;
 };
 
 // The holder's incarnation never again takes part in its group, and the holder founds no lower
@@ -123,7 +144,8 @@ struct Build {
   std::string log_from;  // Empty for its own.
   Index last{};          // Where that log ends.
   Chain last_chain;
-  GroupId groups = 0;  // After a loss, the group settles with at least so many.
+  GroupId groups = 0;            // After a loss, the group settles with at least so many.
+  std::vector<LastLoss> losses;  // And with no earlier generations of the other groups than these.
 };
 
 // Copies that checkpoint from its builder.

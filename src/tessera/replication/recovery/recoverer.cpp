@@ -30,6 +30,11 @@ struct Setback : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The charter was drawn for a recovery without loss, so another must take its place.
+struct LateLoss : std::exception {};
+
+constexpr std::string_view kFencedState = "The machines that answered are fenced, and stay so";
+
 class Recoverer {
  public:
   Recoverer(const Plan& plan, RecovererPorts& ports) : plan_(plan), ports_(ports) {
@@ -40,14 +45,18 @@ class Recoverer {
   }
 
   Outcome run() {
-    others_are_silent_ = ports_.are_other_groups_silent();
+    hearing_ = hear(ports_.call_other_groups({Survey{.wants_testimony = true}}));
+    if (const auto own = hearing_.losses.extract(plan_.group)) learn({own.mapped()});
     learn(ports_.ask_other_groups());
-    for (int tries = 1;; ++tries) {
+    for (int tries = 1;;) {
       try {
         return try_once();
       } catch (const Setback& setback) {
-        if (tries == kTries) throw;
+        if (tries++ == kTries) throw;
         ports_.say(fmt::format("Starting again: {}", setback.what()));
+      } catch (const LateLoss&) {
+        TESSERA_MARK("loss shows after the fences");
+        lossy_ = true;
       }
     }
   }
@@ -67,16 +76,21 @@ class Recoverer {
     survey();
     if (const std::optional<Generation> running = running_generation()) {
       ours_.generation = *running;
-      return {*running, founded_, lost_after_, await_ready({}), switched_};
+      return {*running, founded_, lost_after_, await_ready({}), switched_, hearing_.has_witness};
     }
     if (plan_.in_place) require_present_names();
-    require_all_known_groups();
+    const std::string_view state =
+        unused_.empty() && !founded_ ? "Nothing has been changed" : kFencedState;
+    require_all_known_groups(state);
+    const Verdict forecast = judge();
+    lossy_ |= plan_.accept_loss && !forecast.gaps.empty();
     draw_charter();
-    require_consent(judge(), "Nothing has been changed");
+    require_consent(forecast, state);
     unused_.insert(ours_.generation);
     fence();
     const Verdict verdict = judge();
-    require_consent(verdict, "The machines that answered are fenced, and stay so");
+    require_consent(verdict, kFencedState);
+    if (!verdict.gaps.empty()) require_a_lossy_charter();
     for (const std::string& gap : verdict.gaps) ports_.say("Accepting a loss, since " + gap);
     const std::string builder = build(verdict);
     const Calls founders = fetch(builder);
@@ -86,7 +100,7 @@ class Recoverer {
     ports_.say("Starting the new generation" +
                (lost_after_ ? ". " + describe_loss(plan_, lost_after_) : ""));
     const ReplicaSet absent = await_ready(founders);
-    return {ours_.generation, true, lost_after_, absent, switched_};
+    return {ours_.generation, true, lost_after_, absent, switched_, hearing_.has_witness};
   }
 
   void learn(const Charter& charter) {
@@ -165,14 +179,20 @@ class Recoverer {
   // A group that was added in the lost part may sell an event which this one would then sell too.
   // So the settlement waits for all that the operator's file lists, and no machine may know of
   // more.
-  void require_all_known_groups() const {
-    for (const auto& [name, holder] : answers_) {
-      if (holder.groups_known <= plan_.groups) continue;
+  void require_all_known_groups(std::string_view state) const {
+    const auto require_listed = [&](const std::string& who, size_t groups) {
+      if (groups <= plan_.groups) return;
       throw std::runtime_error(fmt::format(
-          "{} knows of group {}, which your cluster file lacks. Use the present file. Nothing has "
-          "been changed",
-          name, holder.groups_known - 1));
-    }
+          "{} knows of group {}, which your cluster file lacks. Use the present file. {}", who,
+          groups - 1, state));
+    };
+    require_listed(fmt::format("group {}", hearing_.told_by), hearing_.groups);
+    for (const auto& [name, holder] : answers_) require_listed(name, holder.groups_known);
+    if (plan_.counted_groups == 0 || plan_.counted_groups == plan_.groups) return;
+    throw std::runtime_error(fmt::format(
+        "--group-count is {}, but your cluster file lists {}, with any retired groups. Use the "
+        "present file. {}",
+        plan_.counted_groups, plan_.groups, state));
   }
 
   // A leader whose file lacks a group could not reach it.
@@ -200,9 +220,11 @@ class Recoverer {
   }
 
   void draw_charter() {
-    Charter charter =
-        hearsay(generation_after(charters_.rbegin()->first, ports_.wall_clock(), ports_.draw()),
-                plan_.names);
+    const Generation highest = charters_.rbegin()->first;
+    Charter charter = hearsay(lossy_ || TESSERA_PLANTED("no_loss_outranks")
+                                  ? generation_after(highest, ports_.wall_clock(), ports_.draw())
+                                  : generation_just_after(highest, ports_.draw()),
+                              plan_.names);
     std::vector<std::string> silent;
     for (size_t place = 0; place < charter.seats.size(); ++place) {
       Seat& seat = charter.seats[place];
@@ -243,10 +265,10 @@ class Recoverer {
       return known.first == ours_.generation || unused_.contains(known.first);
     });
     verdict.gaps = find_gaps(answers_, best.log, others);
-    if (others_are_silent_) {
+    if (hearing_.has_other_groups && !hearing_.has_witness) {
       verdict.gaps.emplace_back(
-          "no other group has a majority that runs or lends its files, and only they would know if "
-          "an earlier recovery has left these machines out");
+          "no other group has a majority that sells or lends its own files, and only they would "
+          "know if an earlier recovery has left these machines out");
     }
     for (const std::string& name : all) {
       const Holding& other = answers_.at(name);
@@ -271,6 +293,14 @@ class Recoverer {
           "name such machines with --old if the cluster file lacks them. {}",
           verdict.gaps.front(), state));
     }
+    if (lossy_ && lacks_group_count(verdict)) {
+      throw std::runtime_error(fmt::format(
+          "the lost part of group 0's log may have added a group and moved events to it, and no "
+          "other group can say. Those events would then be sold twice. Use the present cluster "
+          "file, and add --group-count with the number of groups that the cluster has ever had. Do "
+          "not take that from the file, which it is to check. {}",
+          state));
+    }
     if (verdict.gaps.empty() || plan_.accept_loss) return;
     std::optional<UnixMs> kept;
     if (!verdict.logs.empty()) kept = answers_.at(verdict.logs.front()).log.last_time;
@@ -278,9 +308,28 @@ class Recoverer {
         "it cannot rule out a loss. {}. Machines that are not fenced may go on selling. To rule "
         "that out, {} of the {} places must be fenced:\n  {}\nStart those machines, with "
         "`tessera serve` "
-        "or `tessera recover --lend`. If they are gone for good, add --accept-loss. {}",
+        "or `tessera recover --lend`. If they are gone for good, add --accept-loss{}. {}",
         describe_loss(plan_, kept), enough_fences(plan_.names.size()), plan_.names.size(),
-        fmt::join(verdict.gaps, "\n  "), state));
+        fmt::join(verdict.gaps, "\n  "),
+        lacks_group_count(verdict)
+            ? ", and --group-count with the number of groups that the cluster has ever had"
+            : "",
+        state));
+  }
+
+  // The others' settlements learn the groups from group 0. Those that were added before its switch
+  // are in no other log.
+  [[nodiscard]] bool lacks_group_count(const Verdict& verdict) const {
+    if (TESSERA_PLANTED("file_is_believed")) return false;
+    if (plan_.group != 0 || plan_.counted_groups == plan_.groups) return false;
+    const auto is_old = [this](const std::string& name) {
+      return answers_.at(name).log.history.format < kGenerationsFormat;
+    };
+    return !hearing_.knows_all_groups || (!verdict.logs.empty() && is_old(verdict.logs.front()));
+  }
+
+  void require_a_lossy_charter() const {
+    if (!lossy_) throw LateLoss();
   }
 
   // Leaves in `answers_` only those that are fenced.
@@ -351,8 +400,8 @@ class Recoverer {
     return members;
   }
 
-  [[nodiscard]] Lineage lineage_after(const Lineage& before, bool lossy) const {
-    if (lossy) return {.generation = ours_.generation, .floor = ours_.generation};
+  [[nodiscard]] Lineage lineage_after(const Lineage& before) const {
+    if (lossy_) return {.generation = ours_.generation, .floor = ours_.generation};
     Lineage next{.generation = ours_.generation, .floor = before.floor, .earlier = before.earlier};
     next.earlier.push_back(before.generation);
     for (const auto& [generation, charter] : charters_) {
@@ -378,22 +427,24 @@ class Recoverer {
       const LogSummary& log = answers_.at(source).log;
       const bool is_best = log.end() == answers_.at(verdict.logs.front()).log.end();
       if (!is_best && !plan_.accept_loss) break;
-      const bool lossy = !is_best || !verdict.gaps.empty();
-      Build order{lineage_after(log.history.lineage, lossy),
+      if (!is_best) require_a_lossy_charter();
+      Build order{lineage_after(log.history.lineage),
                   founding_members(log),
-                  lossy ? Term{static_cast<uint64_t>(term) + kTermLeap} : next(term),
-                  lossy,
+                  lossy_ ? Term{static_cast<uint64_t>(term) + kTermLeap} : next(term),
+                  lossy_,
                   {},
                   log.last,
                   log.history.chain,
                   static_cast<GroupId>(plan_.groups)};
+      for (const auto& [group, generation] : hearing_.losses)
+        order.losses.push_back({group, generation});
       std::vector<std::string> builders = verdict.logs;
       std::stable_partition(builders.begin(), builders.end(),
                             [&](const auto& name) { return name == source; });
       std::stable_partition(builders.begin(), builders.end(),
                             [&](const auto& name) { return !answers_.at(name).diverged; });
       for (const std::string& builder : builders) {
-        if (answers_.at(builder).diverged && !lossy) break;  // Its state may be the wrong one.
+        if (answers_.at(builder).diverged && !lossy_) break;  // Its state may be the wrong one.
         ports_.say(fmt::format("Building the state at {}, from the log of {}, to index {}", builder,
                                source, number(log.last)));
         order.log_from = builder == source ? "" : source;
@@ -402,7 +453,7 @@ class Recoverer {
         const bool follows_loss =
             !log.has_entries() && log.history.lineage.floor == log.generation();
         if (failure.empty()) {
-          if (lossy || follows_loss) lost_after_ = log.last_time;
+          if (lossy_ || follows_loss) lost_after_ = log.last_time;
           switched_ |= log.history.format < kGenerationsFormat;
           return builder;
         }
@@ -518,7 +569,8 @@ class Recoverer {
   std::set<Generation> unused_;  // Those that it has drawn itself, and told nobody to found.
   Answers answers_;
   Charter ours_;
-  bool others_are_silent_ = false;
+  Hearing hearing_;     // Its losses are the other groups'.
+  bool lossy_ = false;  // The operator has accepted a loss, and one cannot be ruled out.
   bool founded_ = false;
   bool switched_ = false;
   std::optional<UnixMs> lost_after_;

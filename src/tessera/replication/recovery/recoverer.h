@@ -2,7 +2,7 @@
 #pragma once
 
 #include "tessera/replication/ports/operator.h"
-#include "tessera/replication/recovery/messages.h"
+#include "tessera/replication/recovery/witnesses.h"
 
 namespace tessera::recovery {
 
@@ -15,9 +15,9 @@ class RecovererPorts : public OperatorPorts {
 
   // Makes the calls at once, and answers in their order. It waits about a second for silent ones.
   virtual std::vector<std::optional<Holding>> ask(const std::vector<Addressed>& calls) = 0;
-  // Whether there are other groups, and in none a majority answers that has the group's files.
-  virtual bool are_other_groups_silent() = 0;
-  // The newest generation of this group that the other groups know of, and its names.
+  // Makes that call to every machine of the other groups.
+  virtual OtherGroups call_other_groups(const Call& call) = 0;
+  // The newest generation of this group that any host has heard of, and its names.
   virtual Charter ask_other_groups() = 0;
 };
 
@@ -30,6 +30,8 @@ struct Plan {
   size_t groups = 0;  // How many the operator's cluster file lists.
   // The operator has given no addresses, and so does not mean the group to move.
   bool in_place = false;
+  GroupId group = 0;
+  size_t counted_groups = 0;  // The operator's own word on how many there are, or 0.
 };
 
 struct Outcome {
@@ -39,6 +41,8 @@ struct Outcome {
   std::optional<UnixMs> lost_after;
   ReplicaSet absent = 0;  // The places that are not ready.
   bool switched = false;  // The group had an older format.
+  // Otherwise it can speak only for the history of the machines that it has fenced.
+  bool has_witness = false;
 };
 
 // Returns once a quorum is ready at the new names. Throws std::runtime_error, with a text for the

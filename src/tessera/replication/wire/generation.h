@@ -15,11 +15,12 @@ constexpr uint8_t kGenerationsFormat = 6;
 enum class Generation : uint64_t {};
 constexpr uint64_t number(Generation generation) { return static_cast<uint64_t>(generation); }
 
-// The upper half is the clock's seconds, so that it also passes generations that nobody has
-// mentioned. The lower half is random, so that two operators never draw the same.
+// For a recovery that accepts a loss. The upper half is the clock's seconds, so that it also passes
+// generations that nobody has mentioned. The rest is random, so that two operators do not draw the
+// same, and low, so that recoveries without loss can follow within that second.
 constexpr Generation generation_after(Generation highest, UnixMs clock, uint64_t random) {
   const uint64_t upper = std::max<uint64_t>((number(highest) >> 32) + 1, clock / 1000);
-  return Generation{upper << 32 | random >> 32};
+  return Generation{upper << 32 | random >> 36};
 }
 
 // A generation, and what the recoveries that led to it knew of.

@@ -112,7 +112,8 @@ struct RenewForBackup {
 };
 
 // To group 0, before a group is founded. Gives Status::kNameTaken if the number has been given out.
-// It may be repeated with the same names, until that group has begun.
+// It may be repeated with the same names, until that group has begun. From kSettlementFormat it
+// then goes to every other group that has begun, so that they can tell group 0 after a loss.
 struct ClaimGroup {
   static constexpr size_t kFirstFields = 1;
   GroupNames names;

@@ -10,7 +10,9 @@ Generation generation_in(std::span<const Loss> losses, GroupId group) {
 }
 
 bool add_loss(std::vector<Loss>& losses, const Loss& loss) {
-  if (loss.generation <= generation_in(losses, loss.group)) return false;
+  const auto rank = [](const Loss& one) { return std::pair(one.generation, one.skipped.size()); };
+  const auto found = std::ranges::find(losses, loss.group, &Loss::group);
+  if (rank(loss) <= rank(found != losses.end() ? *found : Loss{})) return false;
   std::erase_if(losses, [&](const Loss& known) { return known.group == loss.group; });
   losses.insert(std::ranges::lower_bound(losses, loss.group, {}, &Loss::group), loss);
   return true;

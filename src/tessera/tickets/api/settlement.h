@@ -33,13 +33,16 @@ struct Loss {
   using Growable = void;
   GroupId group = 0;
   Generation generation{};  // That began after it.
-  SkippedSerials skipped;   // Only for group 0.
+  // Only for group 0: those of this loss, after those of the earlier ones that it remembers. A
+  // group that has only heard of the loss from its own recovery lacks them, until it settles.
+  std::vector<SkippedSerials> skipped;
   bool operator==(const Loss&) const = default;
 };
 
 // Of the group's loss in the list, or 0.
 Generation generation_in(std::span<const Loss> losses, GroupId group);
-// Enters the loss, unless the list has it or a later one of its group. Returns whether it did.
+// Enters the loss, unless the list has all of it or a later one of its group. Returns whether it
+// did.
 bool add_loss(std::vector<Loss>& losses, const Loss& loss);
 
 // What a settlement has made of an event that the loss touched.

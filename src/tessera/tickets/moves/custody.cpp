@@ -94,8 +94,9 @@ bool Custody::is_needed_to_settle(const Request& request) {
 }
 
 bool Custody::creates_a_lost_id(const Request& request) const {
+  const auto has_it = [&](const api::SkippedSerials& ids) { return ids.contains(request.scope); };
   return is_one_of<api::CreateEvent>(request.command) &&
-         holdings_.losses.skipped()->contains(request.scope) &&
+         std::ranges::any_of(holdings_.losses.skipped(), has_it) &&
          !holdings_.tenants.is_live(request.scope);
 }
 
@@ -210,8 +211,15 @@ Result Custody::run(const api::RenewForBackup& command, Stamp stamp) {
 }
 
 Result Custody::run(const api::ClaimGroup& command, Stamp /*stamp*/) {
-  if (group_ != api::kHeir || command.format != api::format_as_named(holdings_.format()))
-    return Status::kInvalid;
+  if (command.format != api::format_as_named(holdings_.format())) return Status::kInvalid;
+  if (group_ != api::kHeir) {
+    if (holdings_.format() < api::kSettlementFormat ||
+        command.names.group == std::numeric_limits<GroupId>::max()) {
+      return Status::kInvalid;
+    }
+    holdings_.catalogue.note_count(command.names.group + 1);
+    return Status::kOk;
+  }
   const bool is_new = command.names.group >= roster().count;
   const Status status = holdings_.catalogue.claim(command.names, roster().count);
   // An earlier claim of this number may have left directories of an older format.
@@ -272,7 +280,11 @@ Result Custody::run(const api::MoveStep& command, Stamp stamp) {
           }
           return {};
         } else if constexpr (std::same_as<T, Bar>) {
-          return settling_.bar(command.losses, roster());
+          return settling_.bar(typed, command.losses, roster());
+        } else if constexpr (std::same_as<T, Enlist>) {
+          api::StepTaken taken = estate_.take(typed, stamp);
+          if (taken.problem == api::MoveProblem::kNone) taken.answer = settling_.briefing(typed);
+          return taken;
         } else if constexpr (api::OneOf<T, ReadStakes, Report, Revive, Redirect, Relist, Reopen>) {
           return settling_.take(typed, stamp);
         } else {
@@ -379,9 +391,12 @@ void Custody::note_loss(Generation generation, Index last, UnixMs clock, GroupId
   const uint64_t lead = group.position_lead() / position_of(Index{1}, 0) + break_with_the_past();
   // Those of a settlement that this loss has cut short still hold.
   if (!group.is_unsettled()) holdings_.losses.forget_findings();
-  holdings_.losses.add({group_,
-                        generation,
-                        {api::serial_of(catalogue.newest()), catalogue.highest_series_serial()}});
+  api::Loss loss{group_, generation};
+  if (group_ == api::kHeir) {
+    std::ranges::copy(holdings_.losses.skipped(), std::back_inserter(loss.skipped));
+    loss.skipped.push_back({api::serial_of(catalogue.newest()), catalogue.highest_series_serial()});
+  }
+  holdings_.losses.add(loss);
   group.note_loss(clock,
                   inventory::index_after(number(last) + lead, group.time(), clock) - number(last));
 }
@@ -412,6 +427,7 @@ Agenda Custody::agenda() const {
   agenda.format = api::format_as_named(holdings_.group.format());
   agenda.unsettled = holdings_.group.is_unsettled();
   agenda.losses = holdings_.losses.all();
+  agenda.noted_groups = holdings_.catalogue.noted_groups();
   if (agenda.unsettled) return agenda;
   for (const api::EventId event : holdings_.tenants.in_transit()) {
     const Residence known = holdings_.tenants.residence_of(event);

@@ -33,6 +33,7 @@ struct Agenda {
   bool has_taken_over = false;          // It was restored, and has had a write since.
   bool unsettled = false;               // It then has nothing to do but to settle.
   std::vector<api::Loss> losses;
+  GroupId noted_groups = 0;
 };
 
 // The part of a group's replicated state that knows which events it has. docs/moves.md has the
@@ -82,7 +83,7 @@ class Custody {
     if (holdings_.standing.own().write_offs.own && format_3::is_forfeit(holdings_, request))
         [[unlikely]]
       return api::Status::kGroupClosed;
-    if (holdings_.losses.skipped() != nullptr && creates_a_lost_id(request)) [[unlikely]]
+    if (!holdings_.losses.skipped().empty() && creates_a_lost_id(request)) [[unlikely]]
       return api::Status::kUnknownEvent;
     if (claims(request)) [[unlikely]]
       return write(request, stamp);
@@ -136,6 +137,12 @@ class Custody {
   }
   // Every group that this one has heard of.
   [[nodiscard]] api::Roster roster() const;
+  // Whether every settlement and every adding of a group must tell this one, and it has lost none.
+  [[nodiscard]] bool hears_of_all() const {
+    const Standing& standing = holdings_.standing;
+    return holdings_.group.time() != 0 && !holdings_.group.is_unsettled() && !standing.waits() &&
+           !standing.closed();
+  }
   [[nodiscard]] Holdings& holdings() { return holdings_; }
 
   // The rest changes nothing that another replica would have to know.

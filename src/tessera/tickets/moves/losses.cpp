@@ -22,8 +22,10 @@ bool Losses::add(const api::Loss& loss) {
 }
 
 void Losses::skip_through(uint64_t serial) {
-  if (skipped() == nullptr || skipped()->through != 0) return;
-  all_.front().skipped.through = serial;
+  if (skipped().empty() || skipped().back().through != 0) return;
+  for (api::SkippedSerials& range : all_.front().skipped) {
+    if (range.through == 0) range.through = serial;
+  }
   save();
 }
 

@@ -20,9 +20,10 @@ class Losses {
   }
   // As api::add_loss.
   bool add(const api::Loss& loss);
-  // Null unless group 0 has had a loss.
-  [[nodiscard]] const api::SkippedSerials* skipped() const {
-    return all_.empty() || all_.front().group != 0 ? nullptr : &all_.front().skipped;
+  // Empty unless group 0 has had a loss.
+  [[nodiscard]] std::span<const api::SkippedSerials> skipped() const {
+    if (all_.empty() || all_.front().group != 0) return {};
+    return all_.front().skipped;
   }
   // In group 0, once its serial numbers have leapt. Only the first call after a loss counts.
   void skip_through(uint64_t serial);

@@ -203,13 +203,28 @@ bool Mover::send_refusals() {
   return true;
 }
 
+bool Mover::log_briefing(ByteView answer) {
+  const std::optional<Briefing> news = decode<Briefing>(answer);
+  if (!news || agenda_.format < api::kSettlementFormat) return false;
+  std::vector<api::Loss> losses = agenda_.losses;
+  for (const api::Loss& loss : news->losses) api::add_loss(losses, loss);
+  // Its hosts give the number in their cluster files as they do the log's.
+  const bool lacks_groups =
+      news->groups > agenda_.noted_groups && !ports_.names_of(news->groups - 1);
+  if (losses == agenda_.losses && !lacks_groups) return false;
+  // The step carries the agenda's losses. The next visit puts the log's back.
+  agenda_.losses = std::move(losses);
+  run(errand_, group_, Bar{news->groups}, [](const api::StepTaken&) {});
+  return true;
+}
+
 void Mover::tend_group() {
   if (agenda_.may_close) return run(errand_, group_, Close{});
   if (agenda_.waits && enrolment_) return run(errand_, group_, *enrolment_);
   if (agenda_.waits) {
     return run(errand_, api::kHeir, Enlist{group_},
                [this, losses = agenda_.losses](const api::StepTaken& answer) {
-                 if (losses != agenda_.losses) return;
+                 if (losses != agenda_.losses || log_briefing(answer.answer)) return;
                  enrolment_ = {.accepted = answer.problem == MoveProblem::kNone};
                  eager_until_ = now_ + kEagerFor;
                });

@@ -64,6 +64,8 @@ class Mover {
   void end_job(const Job& job);
   void run(const std::shared_ptr<Errand>& errand, GroupId to, const Step& step,
            std::function<void(const api::StepTaken&)> then = {});
+  // Returns false if the group's log has all that the heir's answer to an Enlist tells.
+  bool log_briefing(ByteView answer);
   // What it counts for among the moves under way.
   [[nodiscard]] double weight_of(const Job& job) const;
   void send_off(const std::shared_ptr<Job>& job, double& under_way);

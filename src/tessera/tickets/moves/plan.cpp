@@ -63,7 +63,7 @@ class Planner {
 
   // `events` has the stakes of the tenant itself, and then those of each date.
   void add_tenant(std::span<const Stakes> events) {
-    const Stakes stakes = events.front();
+    const std::vector<Stake> stakes = without_dead_ends(events.front());
     std::optional<Place> place = living_place(stakes);
     if (!place) place = find_home(stakes);
     if (!place) return;
@@ -114,6 +114,21 @@ class Planner {
   }
   // Whether it has every event that it was given, or knows where that went.
   [[nodiscard]] bool is_sound(GroupId group) const { return lasts(group) && !is_unsettled(group); }
+
+  // An unsettled group's records are from before the bars. If one names a sound group that knows
+  // less, that group has lost the event and settled without this record. The trail then ends here.
+  [[nodiscard]] std::vector<Stake> without_dead_ends(Stakes stakes) const {
+    std::vector<Stake> mended(stakes.begin(), stakes.end());
+    for (Stake& stake : mended) {
+      const GroupId author = stake.kind == Stake::kListed ? api::kHeir : stake.group;
+      if (has_event(stake) || stake.epoch == 0 || !is_unsettled(author) || !is_sound(stake.peer))
+        continue;
+      const Stake* there = stake_of(stakes, stake.peer);
+      if (there == nullptr || (!has_event(*there) && there->epoch < stake.epoch))
+        stake.peer = author;
+    }
+    return mended;
+  }
 
   [[nodiscard]] Word last_word(Stakes stakes) const {
     Word last = word_of(stakes.front());
@@ -232,7 +247,10 @@ class Planner {
       if (listing != nullptr) {
         if (listing->epoch >= next.epoch && (listing->retired || !next.archived)) continue;
       } else {
-        if (next.archived || kept == nullptr || !kept->digest) continue;
+        // Any other may have been created since the catalogue was read.
+        const bool stands_still =
+            own_ == api::kHeir || place.group == own_ || place.revival != nullptr;
+        if (next.archived || kept == nullptr || !kept->digest || !stands_still) continue;
         next.digest = kept->digest;
         plan_.findings.push_back({next.event, Fate::kUnnamed, place.group});
       }

@@ -60,7 +60,7 @@ void Settler::send(GroupId to, const Step& step, std::function<bool(ByteView)> t
 void Settler::bar() {
   round_->accounts.clear();
   for (const auto& [group, member] : round_->survey.groups) {
-    send(group, Bar{}, [this, from = group](ByteView answer) {
+    send(group, Bar{round_->survey.count}, [this, from = group](ByteView answer) {
       std::optional<Account> account = decode<Account>(answer);
       if (!account) return false;
       round_->accounts[from] = std::move(*account);
@@ -125,7 +125,7 @@ void Settler::on_accounts() {
 }
 
 void Settler::read(GroupId group, api::EventId after) {
-  send(group, ReadStakes{after, group_ == api::kHeir}, [this, group](ByteView answer) {
+  send(group, ReadStakes{after}, [this, group](ByteView answer) {
     std::optional<StakePage> page = decode<StakePage>(answer);
     if (!page || !round_->stakes) return false;
     std::ranges::move(page->stakes, std::back_inserter(*round_->stakes));

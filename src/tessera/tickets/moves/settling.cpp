@@ -47,8 +47,17 @@ void Settling::end_attempts_towards(GroupId target) {
   }
 }
 
-api::StepTaken Settling::bar(std::span<const api::Loss> losses, api::Roster roster) {
+Bytes Settling::briefing(const Enlist& step) const {
+  const Briefing news{holdings_.losses.all(), holdings_.catalogue.noted_groups()};
+  const bool is_empty = news.losses.empty() && news.groups <= step.group + 1;
+  return is_empty || holdings_.format() < api::kSettlementFormat ? Bytes() : encode(news);
+}
+
+api::StepTaken Settling::bar(const Bar& step, std::span<const api::Loss> losses,
+                             api::Roster roster) {
   tenants::Group& group = holdings_.group;
+  if (group.id() != api::kHeir && (group.is_unsettled() || holdings_.standing.waits()))
+    holdings_.catalogue.note_count(step.groups);
   if (group.id() == api::kHeir && group.is_unsettled()) {
     group.leap_if_restored();
     holdings_.losses.skip_through(group.leapt_serial());
@@ -70,7 +79,7 @@ api::StepTaken Settling::take(const ReadStakes& step, Stamp /*stamp*/) {
   StakePage page = stakes_after(holdings_, step.after, kEventsPerPage);
   for (Stake& stake : page.stakes) {
     stake.names.clear();
-    if (step.with_digests && stake.kind == Stake::kWhole)
+    if (stake.kind == Stake::kWhole)
       stake.digest = holdings_.tenants.seats_of(stake.event)->first_layout().digest;
   }
   return {.answer = encode(page)};

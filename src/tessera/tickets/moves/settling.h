@@ -29,8 +29,10 @@ class Settling {
   // Whether the step may be taken. If not, it gets no verdict.
   [[nodiscard]] bool admits(const api::MoveStep& letter, const Step& step) const;
 
-  // For a Bar.
-  api::StepTaken bar(std::span<const api::Loss> losses, api::Roster roster);
+  // In the heir, for a group that it has accepted: an encoded Briefing, or nothing.
+  [[nodiscard]] Bytes briefing(const Enlist& step) const;
+
+  api::StepTaken bar(const Bar& step, std::span<const api::Loss> losses, api::Roster roster);
   api::StepTaken take(const ReadStakes& step, Stamp stamp);
   api::StepTaken take(const Report& step, Stamp stamp);
   api::StepTaken take(const Revive& step, Stamp stamp);

@@ -131,6 +131,13 @@ struct Enlist {
   GroupId group = 0;
 };
 
+// What the heir's yes tells of the time before, if there is anything. No other group has told the
+// new one of it.
+struct Briefing {
+  std::vector<api::Loss> losses;
+  GroupId groups = 0;
+};
+
 // To the group itself: the heir's answer. If that is no, the group retires.
 struct Enrol {
   bool accepted = false;
@@ -139,13 +146,14 @@ struct Enrol {
 // ---- From the settler of a group that has lost part of its log, in this order ----
 
 // To every group: it is to take no more steps from before the losses that this one names. Gives an
-// Account.
-struct Bar {};
+// Account. A new group also sends itself one, with what its Briefing says.
+struct Bar {
+  GroupId groups = 0;  // How many there are, for a group that is unsettled or new.
+};
 
 // To every group. Gives a StakePage.
 struct ReadStakes {
   api::EventId after = 0;
-  bool with_digests = false;
 };
 
 // To the settler's own group, which keeps them for the operator.

@@ -148,7 +148,8 @@ class Operator:
             return
         done = self.run("recover", "--group", 0)
         if "--accept-loss" in done.stderr:
-            done = self.run("recover", "--group", 0, places_of(self.group), "--accept-loss")
+            done = self.run("recover", "--group", 0, places_of(self.group), "--accept-loss",
+                            "--group-count", 1)
         promise(done.returncode == 0, f"recover fails: {done.stderr}")
         self.lost.clear()
         self.markless.clear()
