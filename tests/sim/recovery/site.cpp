@@ -105,8 +105,7 @@ class Site::Ports final : public recovery::RecovererPorts {
   recovery::OtherGroups call_other_groups(const recovery::Call& /*call*/) override {
     if (!site_.lists_others(command_.plan)) return {};
     if (site_.others_are_silent) return {{1, {std::nullopt}}};
-    recovery::Holding witness{.testimony = recovery::Testimony{true, site_.groups}};
-    witness.log.history.format = kLogFormat;
+    recovery::Holding witness{.testimony = recovery::Testimony{true, true, site_.groups}};
     if (const Generation loss = site_.books.newest_loss(); loss != Generation{})
       witness.testimony->losses = {{0, loss}};
     return {{1, {witness}}};
@@ -305,7 +304,7 @@ Oracle& Site::oracle(Generation generation) {
 
 void Site::gossip() {
   scheduler.after(200ms, [this] { gossip(); });
-  if (!has_other_groups) return;
+  if (!has_other_groups || others_forget_gossip) return;
   for (Host* host : hosts()) {
     if (host->side != 0 || !host->runs_replica()) continue;
     const recovery::Holding holding = host->on_call({}).value();

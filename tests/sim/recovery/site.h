@@ -77,7 +77,7 @@ class Site {
   bool has_other_groups = false;
   recovery::Charter known_to_others;
   bool others_are_silent = false;  // Towards operators.
-  // They tell operators only what they have logged: each loss before it sells, and `groups`.
+  // They know only what they have logged: each loss before it sells, and `groups`.
   bool others_forget_gossip = false;
   size_t groups = 0;  // If it is not 0, a loss must settle with so many.
   double call_loss = 0;

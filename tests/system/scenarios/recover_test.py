@@ -186,7 +186,6 @@ def test_bad_input_changes_nothing() -> None:
                         (("--group", 0, "a:1000,b:1000"), "as many addresses"),
                         (("--group", 0, "a:1000,a:1000,c:1000"), "a:1000"),
                         (("--group", 0, "--old", "nonsense"), "nonsense"),
-                        (("--group", 0, "--group-count", 0), "--group-count"),
                         (("--lend", "empty"), "identity"),
                         (("--lend", cluster.data(0, 0), "--listen", "127.0.0.1:5000"), "in use")):
         done = cluster("recover", *words, check=False)

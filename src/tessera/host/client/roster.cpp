@@ -46,11 +46,12 @@ std::vector<GroupId> witnesses_of(Client& client, const config::Cluster& grown, 
 void tell_witnesses(Client& client, const config::Cluster& grown, const api::ClaimGroup& claim) {
   for (const GroupId group : witnesses_of(client, grown, claim.format)) {
     const Reply reply = client.call({api::group_scope(group), claim});
-    if (reply.outcome == Outcome::kDone) continue;
+    // One that has yet to switch refuses, and will not pass for a witness.
+    if (reply.outcome == Outcome::kDone || reply.is(api::Status::kInvalid)) continue;
     throw std::runtime_error(fmt::format(
-        "group {} must record the new group, but {}. Then repeat the command", group,
-        reply.is(api::Status::kInvalid) ? "has an older format. Run `tessera upgrade finish`"
-                                        : "does not answer. Bring it back"));
+        "group {} must record the new group, but does not answer. Repeat the command with the same "
+        "addresses",
+        group));
   }
 }
 

@@ -10,6 +10,7 @@ namespace tessera::server {
 
 recovery::Testimony testimony_of(moves::Custody& custody) {
   recovery::Testimony testimony{.is_whole = custody.hears_of_all(),
+                                .counts_groups = custody.counts_groups(),
                                 .groups = custody.roster().count};
   for (const api::Loss& loss : custody.holdings().losses.all())
     testimony.losses.push_back({loss.group, loss.generation});

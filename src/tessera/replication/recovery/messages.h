@@ -80,7 +80,8 @@ struct LastLoss {
 // What a machine's log says of the whole cluster, for the recovery of another group.
 struct Testimony {
   using Growable = void;
-  bool is_whole = false;  // Its group has been told of every loss, and has forgotten none.
+  bool is_whole = false;       // Its group has been told of every loss, and has forgotten none.
+  bool counts_groups = false;  // And of every group that was added since group 0's switch.
   size_t groups = 0;
   std::vector<LastLoss> losses;
 };

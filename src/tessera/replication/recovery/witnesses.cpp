@@ -8,7 +8,7 @@ Hearing hear(const OtherGroups& others) {
   Hearing hearing{.has_other_groups = !others.empty()};
   for (const auto& [group, answers] : others) {
     size_t whole = 0;
-    size_t switched = 0;
+    size_t counting = 0;
     for (const std::optional<Holding>& answer : answers) {
       if (!answer) continue;
       const Testimony told = answer->testimony.value_or(Testimony{});
@@ -23,10 +23,10 @@ Hearing hear(const OtherGroups& others) {
       }
       if (!told.is_whole) continue;
       ++whole;
-      if (answer->log.history.format >= kGenerationsFormat) ++switched;
+      if (told.counts_groups) ++counting;
     }
     hearing.has_witness |= whole >= majority_of(answers.size());
-    hearing.knows_all_groups |= switched >= majority_of(answers.size());
+    hearing.knows_all_groups |= counting >= majority_of(answers.size());
   }
   return hearing;
 }

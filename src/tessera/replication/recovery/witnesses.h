@@ -16,7 +16,7 @@ struct Hearing {
   bool has_other_groups = false;
   // A witness is a group of which a majority gives whole testimony.
   bool has_witness = false;
-  // A witness has the format in which it logs each group that is added.
+  // A witness also counts the groups.
   bool knows_all_groups = false;
   // The most groups that any machine knows of, and that machine's group.
   size_t groups = 0;

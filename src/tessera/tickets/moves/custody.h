@@ -118,6 +118,8 @@ class Custody {
   void on_founded(uint8_t format) {
     holdings_.standing.set_waiting(group_ != api::kHeir && !quirk::kNoEnrolment.in(format) &&
                                    !TESSERA_PLANTED("group_sells_unaccepted"));
+    if (group_ != api::kHeir && format >= api::kSettlementFormat)
+      holdings_.catalogue.note_count(group_ + 1);
     if (group_ == api::kHeir && !quirk::kFoundingsUnrecorded.in(format))
       holdings_.standing.note_waiting_from(api::kHeir + 1);
   }
@@ -137,12 +139,14 @@ class Custody {
   }
   // Every group that this one has heard of.
   [[nodiscard]] api::Roster roster() const;
-  // Whether every settlement and every adding of a group must tell this one, and it has lost none.
+  // Whether every settlement must tell this group of its loss, and it has forgotten none.
   [[nodiscard]] bool hears_of_all() const {
     const Standing& standing = holdings_.standing;
     return holdings_.group.time() != 0 && !holdings_.group.is_unsettled() && !standing.waits() &&
            !standing.closed();
   }
+  // One that began in an older format may have missed a claim, until it is told of another.
+  [[nodiscard]] bool counts_groups() const { return holdings_.catalogue.noted_groups() > 1; }
   [[nodiscard]] Holdings& holdings() { return holdings_; }
 
   // The rest changes nothing that another replica would have to know.
