@@ -267,11 +267,14 @@ TEST_F(Recover, MachinesThatALossLeftOutStayLeftOutWhenTheyAreRecovered) {
   EXPECT_LT(expect_recovery({old, third, {}, true}, true), first);
   EXPECT_FALSE(site.commands().back().outcome->has_witness);
 
-  site.mend();
+  // The other groups know of the loss, and that stops it, although the first is gone for good.
+  cut_power({0, 10, 11, 12, 13, 14});
+  site.known_to_others = recovery::hearsay(first, next);
   site.has_other_groups = true;
   site.run_for(3s);
   EXPECT_EQ(replicas_running(2), 0);
-  site.expect_sales(next, first);
+  EXPECT_THAT(site.recover({third, third}).refusal, HasSubstr("--accept-loss"));
+  site.expect_sales(third, expect_recovery({third, third, {}, true}, false));
 }
 
 TEST_F(Recover, ALossInGroup0NeedsAWitnessToTheGroupsOrTheOperatorsCount) {
@@ -291,7 +294,6 @@ TEST_F(Recover, ALossInGroup0NeedsAWitnessToTheGroupsOrTheOperatorsCount) {
   site.expect_sales(old, expect_recovery(plan(3, 0), false));
 }
 
-// The second outranks the first, since it must pass a charter for a loss that was not needed.
 TEST_F(Recover, GenerationsThatDoNotDescendFromEachOtherBothStopOnceTheyMeet) {
   cut_power({1, 2, 3, 4});
   site.start(next);
@@ -299,10 +301,8 @@ TEST_F(Recover, GenerationsThatDoNotDescendFromEachOtherBothStopOnceTheyMeet) {
   site.expect_sales(next, first);
   set_side({0, 10, 11, 12, 13, 14}, 1);
   site.run_for(2s);
-  for (const Ip ip : {1, 2, 3}) site.host(ip).lend();
+  for (const Ip ip : {1, 2, 3, 4}) site.host(ip).lend();
   site.start(third);
-  until_it_says({old, third, {}, true}, "Accepting a loss").fiber.reset();
-  site.host(4).lend();
   expect_no_loss({old, third});
 
   site.mend();

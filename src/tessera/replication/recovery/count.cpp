@@ -98,7 +98,7 @@ bool is_rival(const Holding& other, const Holding& chosen) {
   const LogSummary& ours = chosen.log;
   const LogSummary& theirs = other.log;
   if (theirs.generation() != ours.generation()) {
-    return theirs.has_entries() && !ours.history.lineage.supersedes(theirs.generation());
+    return theirs.has_entries() && !ours.history.lineage.supersedes(theirs.history.lineage);
   }
   return ours.history.excludes(theirs.commit, theirs.commit_chain) ||
          (chosen.phase == Phase::kStopped && theirs.commit > ours.last);

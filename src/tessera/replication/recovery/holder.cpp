@@ -121,9 +121,9 @@ void Holder::poll(Instant now) {
 void Holder::on_running(const Holding& other) {
   const Generation later = other.lineage.generation;
   if (over_ || later <= holding_.lineage.generation || later < holding_.highest()) return;
-  if (holding_.log.has_entries() && !other.lineage.supersedes(holding_.log.generation())) {
-    // That generation was founded without a loss, as its operator thought. It knows nothing of what
-    // this one has sold or moved away, so both stay stopped until an operator has chosen.
+  if (holding_.log.has_entries() && !other.lineage.supersedes(holding_.log.history.lineage)) {
+    // One of the two was founded without a loss, as its operator thought. Neither knows what the
+    // other has sold or moved away, so both stay stopped until an operator has chosen.
     TESSERA_MARK("rival generation stopped");
     rivals_ = other.names;
     return handle(PutFence{hearsay(Generation{number(later) + 1}, other.names)});

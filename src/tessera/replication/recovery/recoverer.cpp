@@ -401,8 +401,14 @@ class Recoverer {
   }
 
   [[nodiscard]] Lineage lineage_after(const Lineage& before) const {
-    if (lossy_) return {.generation = ours_.generation, .floor = ours_.generation};
-    Lineage next{.generation = ours_.generation, .floor = before.floor, .earlier = before.earlier};
+    UnixMs now = std::max(ports_.wall_clock(), before.began);
+    for (const auto& [name, holder] : answers_)
+      now = std::max({now, holder.lineage.began, holder.log.history.lineage.began});
+    Lineage next{ours_.generation, {}, ours_.generation, {}, now, now};
+    if (lossy_) return next;
+    next.floor = before.floor;
+    next.floor_set = before.floor_set;
+    next.earlier = before.earlier;
     next.earlier.push_back(before.generation);
     for (const auto& [generation, charter] : charters_) {
       if (generation > before.generation && generation < ours_.generation)
@@ -411,6 +417,7 @@ class Recoverer {
     if (next.earlier.size() > kMaxEarlier) {
       next.earlier.erase(next.earlier.begin(), next.earlier.end() - kMaxEarlier);
       next.floor = next.earlier.front();
+      next.floor_set = now;
     }
     return next;
   }

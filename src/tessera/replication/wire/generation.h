@@ -31,10 +31,20 @@ struct Lineage {
   // All below this were either continued, or given up by an operator who accepted a loss.
   Generation floor{};
   std::vector<Generation> earlier;  // Those from `floor` on that it has continued or called off.
+  // When it was founded, and when `floor` was set. By the operators' clocks, but never before the
+  // beginning of a generation whose machines answered them.
+  UnixMs began = 0;
+  UnixMs floor_set = 0;
 
   // False if that generation may have sold what this one knows nothing of.
   [[nodiscard]] bool supersedes(Generation other) const {
     return other < floor || std::ranges::count(earlier, other) > 0;
+  }
+  // One that was founded after the loss, from machines which that left out, is not given up with
+  // them: its operator has been told that it may sell.
+  [[nodiscard]] bool supersedes(const Lineage& other) const {
+    return (other.generation < floor && other.began <= floor_set) ||
+           std::ranges::count(earlier, other.generation) > 0;
   }
   bool operator==(const Lineage&) const = default;
 };
