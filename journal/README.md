@@ -103,6 +103,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | How to keep any number of old copies from acting | [lines-of-stays](lines-of-stays.md), which [vouch-only-reboots](vouch-only-reboots.md) supersedes |
 | How to move a replica, and how callers find it | [replace](replace.md) |
 | How to recover a group, and why four fences are enough | [recover](recover.md) |
+| What a recovery can know of the time without its machines, and from whom | [witnesses](witnesses.md) |
 | How a group that has lost sales finds out which events are its own | [settlement](settlement.md) |
 | Where a container keeps its mark and its proof | [containers](containers.md) |
 | How a copy shows that its log is whole | [end-block](end-block.md) |

@@ -121,7 +121,7 @@ An export reads a MiB ahead into one buffer, so four streams in different files 
 - **The flag is asked for without need** if disks were carried to other hosts, if the newcomers of an earlier try have died, or if a replica lost power between telling a stay and syncing it.
 - **A holder whose state is damaged offers none of its log** (`HeldDirectory::read_logs`), although another's sound state could join it. Such a recovery loses more than it must.
 - **The time after which sales may be lost is not in the state.** The refusal and the run that accepts the loss print it. A later run has only the generation and the events.
-- **Known issue 87:** [what nobody who answers remembers](bugs/recover-trusted-files-and-silence.md).
+- **What nobody who answers remembers** was known issue 87. [Witnesses](witnesses.md) has what became of it.
 - **A backup cannot be lent.** A group with no files left needs a restore of the whole cluster.
 - **The simulator's books are of one group.** Moving events are in the seeds of the settlement, which cut a log short without this command.
 

@@ -67,6 +67,8 @@ If group 0 has lost all 100,000 listings, it takes 216 steps and 0.66 s.
 
 ## Still open
 
+Known issues 88, 89 and 90, and the two points on unfenced machines, have since been [mended or narrowed](witnesses.md).
+
 - Known issue 76 is not of this kind. Dates have 16 bits and series 31, which no leap fits. Only a limit on how fast they are created would end it.
 - Known issue 85: a date's number does not tell its age, so no group can refuse its late creation.
 - Known issue 88: a group keeps one `Loss` for group 0, so a second loss replaces the IDs that the first skipped, and a creation that has waited through both is taken.

@@ -95,8 +95,7 @@ void Cluster::recover(const Remains& remains, std::optional<GroupId> listed) {
   for (const GroupId other : running()) {
     if (other == id || !is_heard(other)) continue;
     for (const api::Loss& loss : group(other).newest_state()->holdings().losses.all()) {
-      if (loss.group != id && !TESSERA_PLANTED("losses_unheard"))
-        built.custody().holdings().losses.add({loss.group, loss.generation});
+      if (loss.group != id) built.custody().holdings().losses.add({loss.group, loss.generation});
     }
   }
   built.freeze(encode_meta(meta))();

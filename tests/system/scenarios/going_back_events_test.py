@@ -8,7 +8,7 @@ import scenario
 from machines import (Machine, bring_up, hold, move_by_recover, places_of, promise_the_sale,
                       recover, recover_with_loss, sell, start_and_hear, stop)
 from rig import Cluster
-from scenario import eventually, promise
+from scenario import PATIENCE_S, eventually, known_issue, promise
 
 
 def with_gala_in_group_0(groups=2):
@@ -237,13 +237,16 @@ def test_no_loss_is_promised_until_another_group_runs_or_lends() -> None:
     promise_the_sale(cluster)
 
 
+def forgetful(cluster: Cluster) -> dict[str, str]:
+    """The environment of a host that has lost all that it had heard, and has only its log."""
+    return os.environ | {"XDG_STATE_HOME": tempfile.mkdtemp(dir=cluster.folder)}
+
+
 def lend_group_1(cluster: Cluster) -> None:
-    """Its hosts have lost all that they had heard, and have only their logs."""
     cluster.stop(*((1, replica) for replica in range(3)))
     for replica in range(3):
-        forgetful = os.environ | {"XDG_STATE_HOME": tempfile.mkdtemp(dir=cluster.folder)}
         cluster.spawn(f"lender-{replica}", "recover", "-c", cluster.folder / "old.toml", "--lend",
-                      cluster.data(1, replica), env=forgetful)
+                      cluster.data(1, replica), env=forgetful(cluster))
         log = cluster.folder / f"lender-{replica}.out"
         eventually(lambda: "Lending" in log.read_text(), "a lender")
 
@@ -274,6 +277,56 @@ def test_another_groups_log_tells_of_a_group_that_was_added() -> None:
     refused = recover(cluster, places_of(old), "--accept-loss", "--group-count", 2, check=False,
                       **old[0].as_a_stale_caller())
     promise("group 1 knows of group 2" in refused.stderr, refused)
+
+
+def settle_beside_machines_that_were_left_out(new_ones_lend: bool) -> None:
+    cluster, old = with_gala_in_group_0()
+    old_file = shutil.copy(cluster.file, cluster.folder / "old.toml")
+    group_1 = [(1, replica) for replica in range(3)]
+    stop(*old)
+    cluster.stop(*group_1)
+    for replica in group_1:
+        shutil.copytree(cluster.data(*replica), f"earlier-{replica[1]}")
+        cluster.start(*replica)
+    new = [machine.copy(site=2) for machine in old]
+    start_and_hear(*new)
+    recover(cluster, "--accept-loss", "--group-count", 2)
+    sell(cluster)
+
+    # Group 1 forgets that loss, and no host has heard of it. Only the new machines' logs tell.
+    cluster.stop(*group_1)
+    stop(*new)
+    for machine in new:
+        shutil.rmtree(machine.home / "state")
+        if new_ones_lend:
+            machine.lend()
+    for replica in group_1:
+        shutil.rmtree(cluster.data(*replica))
+        shutil.copytree(f"earlier-{replica[1]}", cluster.data(*replica))
+        cluster.start(*replica, file=old_file, env=forgetful(cluster))
+    bring_up(*old)
+    eventually(lambda: sum("role" in one for one in cluster.status() if one["group"] == 1) == 3,
+               "group 1's return")
+    command = cluster.spawn("recover", "recover", "-c", cluster.file, "-g", 1, "--accept-loss")
+
+    def waits() -> bool:
+        return any("until group 0 answers" in cluster.log(*replica) for replica in group_1)
+
+    eventually(lambda: waits() or command.poll() is not None, "the settlement")
+    promise(waits(), "it has settled with them")
+    stop(*new)
+    start_and_hear(*new)
+    promise(command.wait(2 * PATIENCE_S) == 0, "it does not settle with the new ones")
+    promise_the_sale(cluster)
+
+
+def test_a_group_does_not_settle_with_machines_that_an_earlier_loss_left_out() -> None:
+    settle_beside_machines_that_were_left_out(new_ones_lend=True)
+
+
+@known_issue
+def test_nor_does_it_while_no_machine_that_knows_better_answers() -> None:
+    settle_beside_machines_that_were_left_out(new_ones_lend=False)
 
 
 scenario.main()
