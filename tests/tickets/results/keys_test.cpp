@@ -228,6 +228,38 @@ TEST_F(KeysEverywhere, AreReadAheadWithOneReadEach) {
   }
 }
 
+TEST_F(KeysEverywhere, AreAllWorthReadingAhead) {
+  age();
+  copy_event(kEvent, 1);
+  age();
+  for (int pass = 0; pass < 2; ++pass, restart(), results_of(kEvent)) {
+    for (const uint64_t event : {kEvent, uint64_t{1}}) {
+      for (const auto& [id, first] : firsts_)
+        ASSERT_TRUE(recorder_->page_finder()->may_need_read({event, id.client}));
+    }
+  }
+  store_->drop_event(1);
+  results_of(1).forget();
+  EXPECT_FALSE(recorder_->page_finder()->may_need_read({1, firsts_.begin()->first.client}));
+}
+
+TEST_F(ResultsTest, KeysThatAreNewOrHaveJustBeenAppliedAreNotWorthReadingAhead) {
+  constexpr uint64_t kKeys = 1000;
+  for (uint64_t key = 0; key < kKeys; ++key) send(1, key, 0);
+  age();
+  restart();
+  const auto finder = recorder_->page_finder();
+  for (uint64_t key = 0; key < kKeys; ++key) {
+    ASSERT_TRUE(finder->may_need_read({1, {7, key}}));
+    ASSERT_FALSE(finder->may_need_read({1, {7, kKeys + key}}));
+    ASSERT_FALSE(finder->may_need_read({2, {7, key}}));
+    send(1, kKeys + key, 0);
+    ASSERT_FALSE(finder->may_need_read({1, {7, kKeys + key}}));
+  }
+  age();
+  EXPECT_TRUE(finder->may_need_read({1, {7, kKeys}}));
+}
+
 TEST_F(ResultsTest, APageThatIsBeingReadAheadIsNotReadAgain) {
   for (const uint64_t key : {0, 1}) send(1, key, 0);
   age();
@@ -249,6 +281,7 @@ TEST_F(ResultsTest, AReaderAheadMayAskWhileKeysAreAddedAndDropped) {
         for (uint64_t key = 0; !stop.stop_requested(); ++key) {
           for (const BundlePage& page : finder->pages_for(*view, {1, {7, key % 100}}))
             EXPECT_EQ(page.bundle, 0);
+          EXPECT_FALSE(finder->may_need_read({1, {8, 0}}));
         }
       });
   for (int life = 0; life < 3; ++life) {

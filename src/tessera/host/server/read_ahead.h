@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/host/os/read_clock.h"
+#include "tessera/host/server/read_ahead_rule.h"
 #include "tessera/host/server/worker.h"
 #include "tessera/tickets/results/page_finder.h"
 #include "tessera/tickets/state/backend.h"
@@ -8,7 +9,7 @@
 namespace tessera::server {
 
 // Only the disk can tell whether an old ID has been used, and the apply thread asks it for one
-// request after another. While that is most of what it does, these threads look up the requests
+// request after another. While that holds it up, these threads look up the requests
 // that wait, side by side. See journal/bugs/retries-of-old-keys-stop-other-sales.md.
 //
 // It belongs to the replica's thread.
@@ -31,9 +32,7 @@ class ReadAhead {
   std::shared_ptr<const results::PageFinder> finder_;
   const os::ReadClock& applying_;
   net::Mailbox& home_;
-  Instant looked_;
-  Duration read_for_{};  // Until then.
-  bool held_up_ = false;
+  ReadAheadRule rule_;
   Instant threads_due_;
   results::Caller last_;
   std::atomic<size_t> waiting_ = 0;

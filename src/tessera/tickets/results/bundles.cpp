@@ -168,7 +168,18 @@ void Bundles::note_copied(ByteView suffix, ByteView value, const ContentKey& has
 }
 
 bool Bundles::may_have(uint64_t hash) const {
-  return !index_.find(hash).empty() || (retired_ && !retired_->find(hash).empty()) ||
+  return !index_.find(hash).empty() || may_have_had(hash);
+}
+
+bool Bundles::may_have_saved(uint64_t hash, uint64_t open_period) const {
+  const std::lock_guard lock(mutex_);
+  const uint64_t open = open_in == open_period ? 1 : 0;
+  const auto is_saved = [&](uint64_t bundle) { return bundle + open < sizes_.size(); };
+  return std::ranges::any_of(index_.find(hash), is_saved) || may_have_had(hash);
+}
+
+bool Bundles::may_have_had(uint64_t hash) const {
+  return (retired_ && !retired_->find(hash).empty()) ||
          std::ranges::any_of(registers_, [&](const auto& one) { return one->may_have(hash); });
 }
 

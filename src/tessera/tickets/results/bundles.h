@@ -2,6 +2,7 @@
 // once, as pages that the keys' hashes choose, so finding an outcome takes one read.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "tessera/tickets/results/content.h"
@@ -45,6 +46,8 @@ class alignas(kCacheLineBytes) Bundles {
 
   // False is certain, and is what nearly every new key gets.
   [[nodiscard]] bool may_have(uint64_t hash) const;
+  // The same, without the keys of the tail and of the open period. Any thread may call it.
+  [[nodiscard]] bool may_have_saved(uint64_t hash, uint64_t open_period) const;
   // The result lasts until the next change.
   [[nodiscard]] std::optional<Outcome> find_in_tail(const Uid& key) const;
   // The pages that may have the key, or will once they are saved. It may read registers from the
@@ -66,9 +69,11 @@ class alignas(kCacheLineBytes) Bundles {
   // The store must have it. It replaces the retired index, or the register with its number.
   void set_register(std::shared_ptr<const Register> one);
 
-  uint64_t open_in = 0;  // For Keys: the last period that has a bundle of the event.
+  std::atomic<uint64_t> open_in = 0;  // For Keys: the last period that has a bundle of the event.
 
  private:
+  // In an index that has been retired, or in a register.
+  [[nodiscard]] bool may_have_had(uint64_t hash) const;
   void note_size(ByteView bundle, ByteView size);
   // A list or a page with this name has been entered. They come in order.
   void note_entered(ByteView name);

@@ -20,6 +20,8 @@ class Keys {
   // Moves the event's tail, if it has one, into the open period.
   void fold(Bundles& bundles, uint64_t event, Period& period);
 
+  // The open one's number, from 1.
+  [[nodiscard]] uint64_t period() const { return period_; }
   [[nodiscard]] Registrar& registrar() { return registrar_; }
   // As Registrar::freeze. It also ends the period.
   [[nodiscard]] std::function<void(state::Batch&)> freeze();

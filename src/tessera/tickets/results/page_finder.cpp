@@ -13,13 +13,29 @@ void PageFinder::set(uint64_t event, const std::shared_ptr<const Bundles>& bundl
   }
 }
 
-std::vector<BundlePage> PageFinder::pages_for(const state::View& view, const Caller& key) const {
-  std::shared_ptr<const Bundles> bundles;
-  {
-    const std::lock_guard lock(mutex_);
-    const auto found = events_.find(key.event);
-    if (found != events_.end()) bundles = found->second.lock();
+void PageFinder::set_has_rows(uint64_t event, bool has_rows) {
+  const std::lock_guard lock(mutex_);
+  if (has_rows) {
+    with_rows_.insert(event);
+  } else {
+    with_rows_.erase(event);
   }
+}
+
+std::shared_ptr<const Bundles> PageFinder::bundles_of(uint64_t event) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = events_.find(event);
+  return found != events_.end() ? found->second.lock() : nullptr;
+}
+
+bool PageFinder::may_need_read(const Caller& key) const {
+  if (const std::lock_guard lock(mutex_); with_rows_.contains(key.event)) return true;
+  const std::shared_ptr<const Bundles> bundles = bundles_of(key.event);
+  return bundles && bundles->may_have_saved(hasher_.hash_of(key.client), open_period_);
+}
+
+std::vector<BundlePage> PageFinder::pages_for(const state::View& view, const Caller& key) const {
+  const std::shared_ptr<const Bundles> bundles = bundles_of(key.event);
   if (!bundles) return {};
   return bundles->pages_for(key.event, hasher_.hash_of(key.client), view);
 }

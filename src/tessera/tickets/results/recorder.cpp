@@ -96,8 +96,10 @@ std::function<void(state::Batch&)> Recorder::freeze() {
   rewritten_[open_].clear();
   frozen_digest_ = digest_;
   Shelves::Turn turn = shelves_.turn(forgotten_);
+  auto save_registers = keys_.freeze();
+  page_finder_->set_open_period(keys_.period());
   return [saver = saver_, rolls = rolls_, frozen, before = std::move(before), digest = digest_,
-          forgotten = std::exchange(forgotten_, {}), save_registers = keys_.freeze(),
+          forgotten = std::exchange(forgotten_, {}), save_registers = std::move(save_registers),
           format = format_, shelves = std::move(turn)](state::Batch& batch) mutable {
     shelves.old.clear();
     frozen->spell_out();

@@ -47,6 +47,8 @@ bool send(const Outcome& outcome, AnswerSink& sink) {
 
 void Results::set_callers(Callers callers) {
   if (callers_.bundles || callers.bundles) recorder_->page_finder_->set(event_, callers.bundles);
+  if (callers_.has_key_rows != callers.has_key_rows)
+    recorder_->page_finder_->set_has_rows(event_, callers.has_key_rows);
   if (callers_.bundles) recorder_->keys_.registrar().release(event_);
   if (callers.bundles) recorder_->keys_.registrar().enrol(event_, callers.bundles);
   callers_ = std::move(callers);
@@ -231,9 +233,14 @@ void Results::keep_key(const Caller& key, uint64_t hash, const Outcome& outcome)
     return recorder_->keys_.add(callers_.bundles, key, hash, outcome, keys_may_wait_ && !trail_,
                                 period);
   }
-  callers_.has_key_rows = true;
+  note_key_row();
   may_be_known(key, /*free_form=*/true);
   period.add_key(key, hash, outcome, Period::kAsRows);
+}
+
+void Results::note_key_row() {
+  if (!std::exchange(callers_.has_key_rows, true))
+    recorder_->page_finder_->set_has_rows(event_, true);
 }
 
 Bundles& Results::bundles() {
@@ -280,6 +287,7 @@ std::optional<Trail> Results::take_trail() {
 void Results::note_copied(ByteView suffix, ByteView value) {
   recorder_->rewritten_[recorder_->open_].insert(event_);
   enrol_copied(event_, suffix, value, recorder_->store_, callers_, recorder_->filter_budget_);
+  if (suffix.front() == kKeyRows) note_key_row();
   if (suffix.front() == kBundleSizes || suffix.front() == kBundlePages) {
     bundles().note_copied(suffix, value, recorder_->content_key_);
     recorder_->keys_.registrar().count(event_, callers_.bundles);

@@ -98,6 +98,7 @@ class Results {
   std::optional<SavedOutcome> find_in_bundles(const Caller& key, uint64_t hash);
   std::optional<SavedOutcome> find_in_rows(const Caller& key, uint64_t hash);
   void keep_key(const Caller& key, uint64_t hash, const Outcome& outcome);
+  void note_key_row();
   // Makes them if the event has none.
   Bundles& bundles();
   // Each returns false if the ID is new, and otherwise answers.

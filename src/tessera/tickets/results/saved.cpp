@@ -221,7 +221,6 @@ void enrol_copied(uint64_t event, ByteView suffix, ByteView value, state::Store&
   const state::Table table = suffix.front();
   if (table == kNewcomers || table == kBundleSizes) store.put(Key::global(kEvents).add(event), {});
   if (table == kClients) callers.whole.note(uid_in(suffix.subspan(1)));
-  if (table == kKeyRows) callers.has_key_rows = true;
   if (table == kNewcomers) enter_newcomers(value, callers.filter, budget);
 }
 
