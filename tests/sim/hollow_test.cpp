@@ -240,6 +240,72 @@ TEST_P(Hollow, AFullLogSlowsTheGroupAndNeverSilencesIt) {
   }
 }
 
+// The group needs D, which is restarted before each snapshot ends. Each start keeps the log.
+class HollowOnASmallDisk : public Hollow {
+ protected:
+  static constexpr size_t kLogBytes = 256 * kKiB;
+
+  // Returns the snapshot's size.
+  uint64_t begin_a_snapshot() {
+    setup.settings.transfer_chunk_bytes = 4 * kKiB;
+    start_under_load(kLogBytes, 3s);
+    load(2000);
+    wait(4s);
+    load(300);
+    make_d_and_e_hollow();
+    node(e).kill();
+    until("a listing", [&] { return report(d).headway.snapshot_bytes > 0; });
+    load_heavily();
+    return report(d).headway.snapshot_bytes;
+  }
+
+  void restart_d(int times) {
+    for (int start = 0; start < times; ++start) {
+      const Instant end = world->now() + 1s;
+      until("the next kill", [&] { return is_whole() || world->now() >= end; });
+      node(d).kill();
+      node(d).start();
+    }
+    ASSERT_TRUE(hollow(d));
+  }
+
+  // Returns the most that D's log and staged files have ever taken.
+  uint64_t finish_the_snapshot() {
+    until("the snapshot", std::bind_front(&HollowOnASmallDisk::is_whole, this), 10s);
+    return most_bytes_;
+  }
+
+ private:
+  bool is_whole() {
+    most_bytes_ = std::max(most_bytes_, node(d).log_bytes() + node(d).machine().staged_bytes());
+    return !hollow(d);
+  }
+
+  uint64_t most_bytes_ = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, HollowOnASmallDisk, script_seeds(2));
+
+TEST_P(HollowOnASmallDisk, TheLogLeavesRoomForTheSnapshot) {
+  const uint64_t snapshot_bytes = begin_a_snapshot();
+  ASSERT_GT(snapshot_bytes, kLogBytes);
+  const uint64_t disk_bytes = node(d).log_bytes() + snapshot_bytes + 3 * kLogBytes;
+  node(d).set_disk_bytes(disk_bytes);
+  restart_d(12);
+  const uint64_t most_bytes = finish_the_snapshot();
+  EXPECT_LE(most_bytes, disk_bytes);
+  EXPECT_GT(most_bytes, disk_bytes - kLogBytes) << "the log stopped too early";
+  EXPECT_TRUE(reached("log leaves the disk to a snapshot"));
+  expect_the_seats_sold_within(3s);
+}
+
+// The room shrinks as it would if the snapshot had grown. With an ordinary log it would still do.
+TEST_P(HollowOnASmallDisk, KnownIssue110TheLogGivesNoRoomBack) {
+  const uint64_t disk_bytes = begin_a_snapshot() + 2 * kLogBytes;
+  restart_d(4);
+  node(d).set_disk_bytes(disk_bytes);
+  EXPECT_GT(finish_the_snapshot(), disk_bytes);
+}
+
 TEST_P(Hollow, ASnapshotThatNeverEndsFillsNobodysMemory) {
   constexpr size_t kLogBytes = kMiB;
   start_under_load(kLogBytes, 25s);

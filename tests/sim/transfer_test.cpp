@@ -265,6 +265,47 @@ TEST_P(Transfers, ASnapshotEndsThoughPeersKeepLessThanARoundTripOfTheLog) {
   EXPECT_GT(report(b).counters.snapshots_installed, 0);
 }
 
+// The simulator's files all get new names at each checkpoint, as a real state's do at a rewrite.
+TEST_P(Transfers, ANewRoundOfASnapshotDropsTheFilesThatItNoLongerLists) {
+  setup.settings.retained_bytes = 4 * kKiB;
+  setup.settings.log_bytes = 32 * kKiB;
+  setup.settings.receive_slots = 1;
+  setup.settings.transfer_chunk_bytes = 4 * kKiB;
+  start();
+  load(300);
+  node(b).kill();
+  wait(2s);
+  world->fabric().move_away(node(b).ip(), 10ms);
+  node(b).start();
+  uint64_t most_unlisted_bytes = 0;
+  until(
+      "catching up",
+      [&] {
+        const uint64_t listed = report(b).headway.snapshot_bytes;
+        const uint64_t staged = node(b).machine().staged_bytes();
+        if (listed > 0 && staged > listed)
+          most_unlisted_bytes = std::max(most_unlisted_bytes, staged - listed);
+        return report(b).ready;
+      },
+      15s);
+  EXPECT_TRUE(reached("snapshot round repeated"));
+  EXPECT_EQ(most_unlisted_bytes, 0);
+}
+
+TEST_P(Transfers, KnownIssue109ASnapshotBeginsAgainWhenItsReceiverRestarts) {
+  begin_long_snapshot();
+  until(
+      "half of it",
+      [&] { return report(b).headway.snapshot_bytes_left < report(b).headway.snapshot_bytes / 2; },
+      30s);
+  node(b).kill();
+  node(b).start();
+  until(
+      "a listing", [&] { return report(b).headway.snapshot_bytes > 0; }, 20s);
+  EXPECT_GT(report(b).headway.snapshot_bytes_left, report(b).headway.snapshot_bytes / 10 * 9);
+  world->fabric().widen_all();
+}
+
 TEST_P(Transfers, ASnapshotThatIsGivenUpLeavesNoFiles) {
   begin_slow_snapshot(200ms);
   // No source is left, so no new fetch begins.

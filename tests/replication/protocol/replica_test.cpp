@@ -65,7 +65,9 @@ class LoneReplica : public testing::Test, Network, Directory, Log, Machine, Snap
   void read(uint64_t, std::string, uint64_t, uint32_t, std::function<void(Bytes)>) override {}
   void close(uint64_t) override {}
   void verify(std::function<void(std::string)>) override {}
+  uint64_t free_bytes() override { return UINT64_MAX; }
   void discard_staged() override {}
+  void unstage(std::string) override {}
   void stage(std::string, uint64_t, Bytes, std::function<void()>) override {}
   void install(Snapshot, std::function<void(bool)>) override {}
   void role_changed(Role, Term, std::string_view) override {}

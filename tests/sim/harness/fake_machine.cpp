@@ -122,15 +122,31 @@ void FakeMachine::verify(std::function<void(std::string)> done) {
   });
 }
 
+uint64_t FakeMachine::staged_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [name, size] : staged_sizes_) bytes += size;
+  return bytes;
+}
+
+uint64_t FakeMachine::free_bytes() {
+  const uint64_t room = room_();
+  return room - std::min(room, staged_bytes());
+}
+
+void FakeMachine::unstage(std::string file) {
+  staged_sizes_.erase(file);
+  staging_.push([this, file = std::move(file)] { backend_->unstage(file); });
+}
+
 void FakeMachine::discard_staged() {
   staging_began_ = scheduler_.now();
-  has_staged_ = false;
+  staged_sizes_.clear();
   staging_.push([this] { backend_->discard_staged(); });
 }
 
 void FakeMachine::stage(std::string file, uint64_t offset, Bytes bytes,
                         std::function<void()> done) {
-  has_staged_ = true;
+  staged_sizes_[file] = std::max(staged_sizes_[file], offset + bytes.size());
   staging_.push(
       [this, offset, file = std::move(file), bytes = std::move(bytes), done = std::move(done)] {
         backend_->stage(file, offset, bytes);
@@ -142,7 +158,7 @@ void FakeMachine::stage(std::string file, uint64_t offset, Bytes bytes,
 void FakeMachine::install(Snapshot snapshot, std::function<void(bool)> done) {
   require(!checkpointing_ && !installing_, "port: an install overlaps other work");
   installing_ = true;
-  has_staged_ = false;
+  staged_sizes_.clear();
   apply_.push([this, snapshot = std::move(snapshot), done = std::move(done)] {
     staging_.drain();
     const bool installed = state_->install(snapshot);

@@ -37,7 +37,9 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
             std::function<void(Bytes)> done) override;
   void close(uint64_t id) override;
   void verify(std::function<void(std::string)> done) override;
+  uint64_t free_bytes() override;
   void discard_staged() override;
+  void unstage(std::string file) override;
   void stage(std::string file, uint64_t offset, Bytes bytes, std::function<void()> done) override;
   void install(Snapshot snapshot, std::function<void(bool)> done) override;
 
@@ -47,12 +49,15 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   }
   // Call before destroying the replica that the jobs belong to.
   void drop_jobs() { jobs_.clear(); }
+  // What the disk has left, were nothing staged. It is endless until this is called.
+  void set_room(std::function<uint64_t()> room) { room_ = std::move(room); }
   // As a fault in memory or in the code might.
   void skip_next_write() { skips_write_ = true; }
   [[nodiscard]] Checksum state_digest() { return state_->state_digest(); }
   [[nodiscard]] StateMachine& state() { return *state_; }
   [[nodiscard]] size_t open_snapshots() const { return exports_.size(); }
-  [[nodiscard]] bool has_staged() const { return has_staged_; }
+  [[nodiscard]] bool has_staged() const { return !staged_sizes_.empty(); }
+  [[nodiscard]] uint64_t staged_bytes() const;
   [[nodiscard]] bool checkpointing() const { return checkpointing_; }
 
  private:
@@ -77,12 +82,13 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   std::array<Lane, 2> fetchers_;
   std::list<std::unique_ptr<Job>> jobs_;
   std::map<uint64_t, std::shared_ptr<const state::Export>> exports_;
+  std::map<std::string, uint64_t> staged_sizes_;
+  std::function<uint64_t()> room_ = [] { return UINT64_MAX; };
   Index applied_{};
   Duration snapshot_time_;
   Instant staging_began_;
   bool checkpointing_ = false;
   bool installing_ = false;
-  bool has_staged_ = false;
   bool skips_write_ = false;
 };
 

@@ -55,6 +55,8 @@ class Node::Server final : private Observer {
                 around_.settings, {socket_, file_, log, machine, machine, *this, {}, &spill},
                 std::move(found.recovery), around_.scheduler.now()) {
     if (!node.diverged_.empty()) replica.stay_stopped(node.diverged_);
+    machine.set_room(
+        [this] { return node_.disk_bytes_ - std::min(node_.disk_bytes_, log.usage().used_bytes); });
     socket_.on_refusal(
         [this](Address to) { process.post([this, to] { replica.on_refused(to); }); });
     socket_.watch([this](const Packet& packet) {

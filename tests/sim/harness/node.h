@@ -82,6 +82,8 @@ class Node {
   storage::FakeDisk& disk() { return disk_; }
   Paces& paces() { return paces_; }
   SpillRoom& spill_room() { return spill_room_; }
+  // From now on its replica is told that the log and a staged snapshot share this much.
+  void set_disk_bytes(uint64_t bytes) { disk_bytes_ = bytes; }
   // Each start takes this long from now on.
   void set_start_time(Duration time) { start_time_ = time; }
   void set_clock_error(Duration error) { clock_error_ = error; }
@@ -135,6 +137,7 @@ class Node {
   Incarnation incarnation_ = Incarnation::kNone;
   Paces paces_;
   SpillRoom spill_room_;
+  uint64_t disk_bytes_ = UINT64_MAX;
   Duration clock_error_{};
   Duration clock_steps_{};
   std::pair<Instant, double> slew_{};

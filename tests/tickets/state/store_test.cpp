@@ -165,6 +165,20 @@ TEST_P(StoreTest, AnInstallReplacesEverythingButOldViews) {
   EXPECT_FALSE(target->install(snapshot)) << "nothing stays staged";
 }
 
+TEST_P(StoreTest, AFileThatIsUnstagedIsGoneAndTheOthersStay) {
+  const auto source = make("a");
+  const auto target = make("b");
+  const Model theirs = fill(source, 1);
+  const Snapshot snapshot = stage_copy(*source, *target);
+  target->unstage(snapshot.files[0].name);
+  EXPECT_FALSE(target->install(snapshot));
+  stage_copy(*source, *target);
+  target->unstage("9-000099.sst");
+  ASSERT_TRUE(target->install(snapshot));
+  expect_holds(*target->view(), theirs);
+  EXPECT_GT(target->free_bytes(), 0);
+}
+
 TEST_P(StoreTest, AnExportIsUnmovedByLaterCheckpoints) {
   const auto source = make("a");
   const auto target = make("b");

@@ -157,6 +157,17 @@ class RocksBackend final : public Backend {
     }
   }
 
+  void unstage(const std::string& file) override {
+    if (!rocks_name_of(file)) return;
+    const std::lock_guard lock(staged_mutex_);
+    reporting_disk_errors([&] { fs::remove(staged() / file); });
+  }
+
+  [[nodiscard]] uint64_t free_bytes() const override {
+    std::error_code unknown;  // Then the room reads as unlimited.
+    return fs::space(directory_, unknown).available;
+  }
+
   [[nodiscard]] bool install(const Snapshot& snapshot) override {
     const std::scoped_lock lock(staged_mutex_, database_mutex_);
     return reporting_disk_errors([&] {

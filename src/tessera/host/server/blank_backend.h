@@ -33,6 +33,8 @@ class BlankBackend final : public state::Backend {
   void stage(const std::string& file, uint64_t offset, ByteView bytes) override {
     files_->stage(file, offset, bytes);
   }
+  void unstage(const std::string& file) override { files_->unstage(file); }
+  [[nodiscard]] uint64_t free_bytes() const override { return files_->free_bytes(); }
   [[nodiscard]] bool install(const Snapshot& snapshot) override {
     if (!files_->install(snapshot)) return false;
     shown_ = files_.get();

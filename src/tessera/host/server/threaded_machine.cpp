@@ -123,6 +123,19 @@ void ThreadedMachine::verify(std::function<void(std::string)> done) {
   });
 }
 
+uint64_t ThreadedMachine::free_bytes() {
+  if (net::now() >= free_bytes_due_) {
+    free_bytes_due_ = kNever;
+    files_.post([this] {
+      home_.post([this, bytes = backend_->free_bytes()] {
+        free_bytes_ = bytes;
+        free_bytes_due_ = net::now() + 20ms;
+      });
+    });
+  }
+  return free_bytes_;
+}
+
 void ThreadedMachine::discard_staged() {
   files_.post([this] { backend_->discard_staged(); });
 }
@@ -134,6 +147,10 @@ void ThreadedMachine::stage(std::string file, uint64_t offset, Bytes bytes,
     backend_->stage(file, offset, bytes);
     home_.post(std::move(done));
   });
+}
+
+void ThreadedMachine::unstage(std::string file) {
+  files_.post([this, file = std::move(file)] { backend_->unstage(file); });
 }
 
 void ThreadedMachine::trust_staged(bool trusted) {

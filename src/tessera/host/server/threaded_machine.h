@@ -32,8 +32,10 @@ class ThreadedMachine final : public Machine, public Snapshots {
             std::function<void(Bytes)> done) override;
   void close(uint64_t id) override;
   void verify(std::function<void(std::string)> done) override;
+  [[nodiscard]] uint64_t free_bytes() override;
   void discard_staged() override;
   void stage(std::string file, uint64_t offset, Bytes bytes, std::function<void()> done) override;
+  void unstage(std::string file) override;
   void trust_staged(bool trusted) override;
   void install(Snapshot snapshot, std::function<void(bool)> done) override;
 
@@ -67,6 +69,8 @@ class ThreadedMachine final : public Machine, public Snapshots {
   DigestingService service_;                                          // Belongs to `apply_`.
   std::map<uint64_t, std::shared_ptr<const state::Export>> exports_;  // Belongs to `files_`.
   std::atomic<bool> needs_gap_unmarked_ = service_.gap_takes_lost_cursor();
+  uint64_t free_bytes_ = 0;
+  Instant free_bytes_due_;  // kNever while `files_` is asking the disk.
   os::ReadClock apply_reads_;
   ReadAhead read_ahead_{backend_, apply_reads_, home_};
   Worker apply_;

@@ -59,10 +59,15 @@ class Snapshots {
   // Reads all of the newest durable checkpoint. Reports what is damaged, or nothing.
   virtual void verify(std::function<void(std::string)> done) = 0;
 
-  // These four take effect in the order of the calls. A restart discards what was staged.
+  // What was left on the disk of the log and the staged files a moment ago, if it has been asked
+  // all along. The first answer after a pause is older.
+  [[nodiscard]] virtual uint64_t free_bytes() = 0;
+
+  // These five take effect in the order of the calls. A restart discards what was staged.
   virtual void discard_staged() = 0;
   virtual void stage(std::string file, uint64_t offset, Bytes bytes,
                      std::function<void()> done) = 0;
+  virtual void unstage(std::string file) = 0;
   // Their source has checked the staged bytes, so the next install need not read them all again.
   virtual void trust_staged(bool /*trusted*/) {}
   // Cuts the staged files to their listed sizes, ignores unlisted ones, and replaces the service's

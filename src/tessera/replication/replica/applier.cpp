@@ -129,8 +129,6 @@ uint64_t Applier::log_room() const {
 uint64_t Applier::room_in_budget(const LogUsage& usage) const {
   const uint64_t budget = context_.settings.log_bytes;
   if (usage.unsynced_bytes >= std::min(kMaxUnsyncedBytes, budget / 4)) return 0;
-  if (hollow_budget_ && context_.catching_up)
-    return UINT64_MAX;  // What it fetches adds to its allowance.
   if (hollow_budget_) return hollow_budget_->room(usage.used_bytes);
   // The budget gives way when no checkpoint could free anything.
   const bool gives_way = checkpointed_ >= context_.commit || past_solid();
@@ -297,6 +295,11 @@ bool Applier::skip_to(const CheckpointMeta& point) {
   notice_hollow();
   if (hollow_budget_ && !installing_) hollow_budget_->make_room(point.index);
   return true;
+}
+
+bool Applier::keep_free(uint64_t bytes) {
+  return !hollow_budget_ ||
+         hollow_budget_->keep_free(bytes, snapshots_.free_bytes(), disk_.usage().used_bytes);
 }
 
 // Entries stay back to the checkpoint and the solid commit, so that the log can always follow a

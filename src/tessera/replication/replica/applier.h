@@ -18,9 +18,10 @@ class Applier {
           transfers::Spill& spill, const CheckpointMeta& checkpoint);
 
   void poll();
-  // For these two, see transfers::CatchUp::State.
+  // For these three, see transfers::CatchUp::State.
   bool install(Snapshot snapshot, CheckpointMeta meta, std::function<void(bool)> done);
   bool skip_to(const CheckpointMeta& point);
+  bool keep_free(uint64_t bytes);
   void when_checkpointed(std::function<void()> durable);
   wire::ShedByTag take_shed() { return std::exchange(shed_, {}); }
 

@@ -30,11 +30,25 @@ HollowBudget::HollowBudget(peers::Context& context, consensus::RaftLog& log,
       paused_until_(context.now) {}
 
 uint64_t HollowBudget::room(uint64_t used_bytes) const {
+  if (disk_is_short_) return 0;
+  if (context_.catching_up) return UINT64_MAX;  // What it fetches adds to its allowance.
   const uint64_t on_disk = std::max(allowance_, used_bytes) - used_bytes;
   const uint64_t memory = log_.memory_bytes();
   if (memory < unpaced_) return std::min(on_disk, unpaced_ - memory);
   if (memory > memory_seen_ || memory >= 2 * unpaced_ || context_.now < paused_until_) return 0;
   return std::min<uint64_t>(on_disk, 1);  // One entry, and then a pause for it.
+}
+
+bool HollowBudget::keep_free(uint64_t snapshot_bytes, uint64_t free_bytes, uint64_t used_bytes) {
+  const uint64_t budget = context_.settings.log_bytes;
+  // The snapshot may grow, and `free_bytes` comes late. The log goes on only with room to spare, or
+  // it would keep taking the slots from the snapshot.
+  const uint64_t margin = disk_is_short_ ? budget : budget / 2;
+  // Every disk has room for the log's ordinary budget.
+  disk_is_short_ =
+      used_bytes > budget && free_bytes - std::min(free_bytes, snapshot_bytes) < margin;
+  if (disk_is_short_) TESSERA_MARK("log leaves the disk to a snapshot");
+  return !disk_is_short_;
 }
 
 // The rate falls with the square of the room that is left, so that room lasts however long the

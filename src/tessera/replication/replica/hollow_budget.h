@@ -15,6 +15,10 @@ class HollowBudget {
   // How many bytes of bodies the log may take now, given what it uses on disk. More comes free all
   // the time, so a long wait for the state slows the group down instead of stopping it.
   [[nodiscard]] uint64_t room(uint64_t used_bytes) const;
+  // Stops the log where it would leave the disk less than `snapshot_bytes`, and returns whether it
+  // may still grow. The group then waits for the snapshot, if it needs this replica. A full disk
+  // would stop the replica, and again after each start.
+  bool keep_free(uint64_t snapshot_bytes, uint64_t free_bytes, uint64_t used_bytes);
   void poll();
   // The quorum waits for this replica, and is whole up to `foothold`. If memory is short, the
   // entries up to there leave it, though the snapshot may then need another round.
@@ -31,6 +35,7 @@ class HollowBudget {
   replies::Keeping& keeping_;
 
   uint64_t allowance_;  // Of the disk. It grows with the snapshot.
+  bool disk_is_short_ = false;
   uint64_t fetched_;
   Instant fetched_at_;
   Instant polled_;

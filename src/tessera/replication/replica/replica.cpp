@@ -83,7 +83,8 @@ struct Replica::Parts {
         source(context, post, log, ports.snapshots, self_check, spill),
         catch_up(context, roster, post, node, log, ports.snapshots,
                  {std::bind_front(&Applier::install, &applier),
-                  std::bind_front(&Applier::skip_to, &applier)}),
+                  std::bind_front(&Applier::skip_to, &applier),
+                  std::bind_front(&Applier::keep_free, &applier)}),
         clients{context, roster, post, pool, intake, relay, duty, courier, applier, catch_up},
         door(context, roster, post, intake, repair, catch_up),
         status_sender(

@@ -296,11 +296,29 @@ bool CatchUp::entries_turned_up(const SnapshotFetch& fetch) const {
   return false;
 }
 
+bool CatchUp::offers_snapshot(const wire::Status& peer) const {
+  return !peer.lags() && !peer.damaged &&
+         (context_.hollow ? peer.applied >= log_.base() : peer.gives_after() >= next_);
+}
+
 ReplicaId CatchUp::snapshot_source() {
-  return pick_source([&](const wire::Status& peer) {
-    return !peer.lags() && !peer.damaged &&
-           (context_.hollow ? peer.applied >= log_.base() : peer.gives_after() >= next_);
-  });
+  return pick_source([&](const wire::Status& peer) { return offers_snapshot(peer); });
+}
+
+uint64_t CatchUp::snapshot_bytes_due() {
+  if (std::holds_alternative<Installing>(snapshot_)) return 0;
+  if (const SnapshotFetch* fetching = fetch(); fetching != nullptr && fetching->bytes() > 0) {
+    listed_bytes_ = fetching->bytes();
+    return fetching->bytes_left();
+  }
+  if (listed_bytes_ > 0) return listed_bytes_;
+  // A start has freed what was staged. Until a peer has told the size, all that may be needed
+  // again.
+  for (ReplicaId id = 0; id < context_.sources(); ++id) {
+    if (id != context_.id && roster_.alive(id) && offers_snapshot(roster_[id].status))
+      return UINT64_MAX;
+  }
+  return 0;
 }
 
 void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
@@ -382,10 +400,12 @@ bool CatchUp::in_reach(const consensus::Follower& follower) const {
   return false;
 }
 
-// The quorum waits for a hollow replica's entries, but not for its snapshot.
+// The quorum waits for a hollow replica's entries, but not for its snapshot. Once the disk has no
+// room for both, only the snapshot lets the log go on.
 void CatchUp::share_slots(const consensus::Follower* follower) {
   const bool called = context_.hollow && context_.catching_up && context_.now <= calls_.until;
-  const bool wanted = called && follower != nullptr && in_reach(*follower);
+  const bool log_may_grow = context_.hollow && state_.keep_free(snapshot_bytes_due());
+  const bool wanted = called && log_may_grow && follower != nullptr && in_reach(*follower);
   const Priority priority = wanted ? Priority::kEntries : Priority::kState;
   if (std::exchange(priority_, priority) == priority) return;
   if (wanted) TESSERA_MARK("snapshot paused for entries");

@@ -19,6 +19,9 @@ class CatchUp {
     std::function<bool(Snapshot, CheckpointMeta, std::function<void(bool)>)> install;
     // See consensus::RaftLog::skip_to.
     std::function<bool(const CheckpointMeta&)> skip_to;
+    // A hollow replica's log must leave this much of the disk to the snapshot. Returns whether the
+    // log may still grow.
+    std::function<bool(uint64_t)> keep_free;
   };
 
   CatchUp(peers::Context& context, const peers::Roster& roster, peers::Post& post,
@@ -122,7 +125,10 @@ class CatchUp {
   [[nodiscard]] bool offers_entries(const wire::Status& peer) const;
   [[nodiscard]] bool awaits_spill() const;
   [[nodiscard]] bool entries_turned_up(const SnapshotFetch& fetch) const;
+  [[nodiscard]] bool offers_snapshot(const wire::Status& peer) const;
   [[nodiscard]] ReplicaId snapshot_source();
+  // What a hollow replica has yet to stage.
+  [[nodiscard]] uint64_t snapshot_bytes_due();
   [[nodiscard]] bool trusted(ReplicaId id) const { return shunned_until_[id] <= context_.now; }
   void begin_snapshot(bool entries_on_offer);
   void review_snapshot(const SnapshotFetch& fetch);
@@ -149,6 +155,7 @@ class CatchUp {
   uint32_t most_entries_ = 8;
   uint64_t behind_ = 0;  // Entries, when last compared with the peers.
   SnapshotStage snapshot_;
+  uint64_t listed_bytes_ = 0;  // Of the last snapshot that was listed. 0 before the first.
   Priority priority_ = Priority::kState;
   Calls calls_;
   Round round_;

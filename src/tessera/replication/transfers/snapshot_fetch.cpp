@@ -1,5 +1,7 @@
 #include "tessera/replication/transfers/snapshot_fetch.h"
 
+#include <set>
+
 #include "tessera/base/hooks.h"
 
 namespace tessera::transfers {
@@ -70,6 +72,17 @@ void SnapshotFetch::resume(bool new_round) {
   snapshot_.reset();
 }
 
+// The source may have rewritten its state since the last round, and both might not fit the disk.
+void SnapshotFetch::drop_unlisted(const Snapshot& snapshot) {
+  std::set<std::string_view> listed;
+  for (const SnapshotFile& file : snapshot.files) listed.insert(file.name);
+  std::erase_if(staged_, [&](const auto& file) {
+    if (listed.contains(file.first)) return false;
+    snapshots_.unstage(file.first);
+    return true;
+  });
+}
+
 void SnapshotFetch::take_listing(ByteView bytes) {
   auto snapshot = decode<Snapshot>(bytes);
   auto meta = snapshot ? decode_meta(snapshot->meta) : std::nullopt;
@@ -78,6 +91,7 @@ void SnapshotFetch::take_listing(ByteView bytes) {
     ++context_.counters.malformed;
     return resume(true);
   }
+  drop_unlisted(*snapshot);
   bytes_ = bytes_left_ = 0;
   for (const SnapshotFile& file : snapshot->files) {
     if (!file.immutable) staged_.erase(file.name);

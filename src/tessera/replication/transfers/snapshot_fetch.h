@@ -40,6 +40,7 @@ class SnapshotFetch {
 
  private:
   [[nodiscard]] bool stalled() const;
+  void drop_unlisted(const Snapshot& snapshot);
   void take_listing(ByteView bytes);
   void take_file_chunk(const wire::FileChunk& chunk, Bytes bytes);
   void begin_lap();

@@ -33,7 +33,10 @@ class Backend {
   // As in ports/machine.h. A name that no export could have is ignored, and so fails the install.
   virtual void discard_staged() = 0;
   virtual void stage(const std::string& file, uint64_t offset, ByteView bytes) = 0;
+  virtual void unstage(const std::string& file) = 0;
   virtual void trust_staged(bool /*trusted*/) {}
+  // What is left on the disk that files are staged on.
+  [[nodiscard]] virtual uint64_t free_bytes() const { return UINT64_MAX; }
 
   // Reads all of the newest durable checkpoint, and throws Damaged unless it is as it was written.
   virtual void verify() = 0;

@@ -158,6 +158,11 @@ void MemoryBackend::stage(const std::string& file, uint64_t offset, ByteView byt
   std::copy(bytes.begin(), bytes.end(), staged.begin() + offset);
 }
 
+void MemoryBackend::unstage(const std::string& file) {
+  const std::lock_guard lock(mutex_);
+  staged_.erase(file);
+}
+
 bool MemoryBackend::install(const Snapshot& snapshot) {
   const std::lock_guard lock(mutex_);
   const Bytes whole = join_verified(std::exchange(staged_, {}), snapshot);

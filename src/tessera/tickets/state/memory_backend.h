@@ -26,6 +26,7 @@ class MemoryBackend final : public Backend {
   bool purge() override { return false; }
   void discard_staged() override;
   void stage(const std::string& file, uint64_t offset, ByteView bytes) override;
+  void unstage(const std::string& file) override;
   [[nodiscard]] std::shared_ptr<const View> view() const override;
   void commit(std::span<const Batch* const> batches, ByteView meta) override;
   [[nodiscard]] bool install(const Snapshot& snapshot) override;
