@@ -86,3 +86,55 @@ For 17 minutes it was level, and lost answers mainly in the minutes in which fou
 
 What to mend first, for the next attempt: a restarted replica's slow apply (above), a snapshot that survives a restart, and a replica that puts its old state away when only that makes room.
 The schedule should also wait with a wipe until the last wiped replica is back, as an operator would.
+
+## Why a restarted replica applied slowly
+
+These runs were on six cores of a crowded 32-core virtual machine, once each unless several figures are given.
+
+Three replicas took 150,000 random keys a second, of which 2% were retries up to 30 s old, and one replica was killed for 2 s. It was ready 8.1 s after its start. **Without the retries it was ready after 1.3 s.** So the reads were the cause.
+
+The read-ahead should have hidden them. To see why it did not, one replica replayed the same 746,000 requests again and again, with 1% retries and its state out of the page cache.
+
+| | The apply thread's reads | The readers' processor time, s | The replay, s |
+|---|---|---|---|
+| Before | 4,900 to 5,900 | 0.1 to 4.6 | 2.6 to 5.4 |
+| A reader is woken only if the index knows the key | 5,800 to 5,900 | 0.2 | 2.9, 3.2 |
+| It also begins at a tenth of the time in reads, and goes on for 2 s | 4,400 to 5,800 | 1.3 to 2.6 | 3.3 to 4.3 |
+| **Keys of the open period do not count as known** | 280 to 390 | 0.7 to 0.9 | 2.5, 2.7, 2.7 |
+| The floor: the state is in the page cache | 5,900 | 0 | 1.9 to 2.2 |
+
+**The read-ahead had never got ahead.** It began at the last entry that was reported as applied, and queued at most 4,096 look-ups. That is about what the apply thread already has in hand, so the readers looked up keys that it had just dealt with.
+The first mend, which the section above proposed, changed nothing, since the index knows a key from the moment that it is applied. Counting the reads of each thread showed that.
+
+This disk reads in 0.1 ms, so the gain is small here. With 0.5 ms added to each read of a page, the three replicas' restart took 15.7 s before and 9.5 s after. The price is 0.8 µs a request on the replica's own thread, while it reads ahead.
+
+Reading the newest bundles back at each start was not built. It would read up to 512 MiB beside the log's syncs, also where nobody retries.
+
+An hour archives some 3,000 events, which might have explained the rise from minute 18. One replica sold events of 2,000 seats for 330 s, which by its orders archived about 1,800. Its threads' processor time stayed level.
+
+## Why a disk filled
+
+A hollow replica's log may grow by every byte of a snapshot that it fetches. A start discards the staged files and keeps the log, so each failed attempt added a snapshot's size to it. Staged files that a later round no longer listed also stayed until the install.
+
+| Option | Verdict |
+|---|---|
+| Stop the log where the rest of the snapshot would not fit the free space | Kept. A group that needs the replica then waits for the snapshot, which is better than losing the replica. With room to spare nothing changes |
+| Cap the log at one snapshot's size | It would stop such a group on a disk that has room |
+| Drop the files that a round no longer lists | Kept |
+| Delete the old state, or the log before the last foothold | Not built, and known issue 110. A start, `recover` and a replica whose state is damaged all read those files, and there was no time to test each against their absence |
+| Keep the staged files across a restart | Not built, and known issue 109. It needs the same source again, a check of every byte after a power cut, and a rule for payloads that are erased meanwhile |
+
+After a start the snapshot's size is unknown until a peer lists it, so a log that is past its budget waits for that.
+The first form of the simulator's test passed without the mend too: with small payloads the bound on memory stopped the log first.
+
+The benchmark's archiving was left as it is. Each share has 16 pages of 64 KiB under way, so three shares keep up with 200,000 a second only while a read takes under 0.3 s. The next run has six shares.
+
+## The third attempt: the question and the bounds
+
+Written before the run. Does one group of five, on machines of 8 cores and 24 GB of free disk, sell for an hour to 40 million buyers at 200,000 random keys a second, with 120 events and the faults above?
+That is the rate and size of the attempt that failed, and the most that we expect these machines to bear: a restarted replica must apply well over the rate to catch up, and a disk must hold two states and a log.
+A short trial comes first, and lowers the rate to 150,000 if a restart takes over 20 s. A replica is wiped only if the other four are ready, and is otherwise just killed.
+
+- The check passes.
+- No replica's resident memory passes 7 GiB. It has levelled off if the peak of replica 4, which is never restarted, is at most 5% higher in the last ten minutes than in minutes 31 to 40.
+- The median second's p99 in the last ten minutes is at most 1.2 times that of the first ten, as in `scripts/bench-hour`. The p99 over all calls is given too, though it mostly measures the faults.
