@@ -101,7 +101,7 @@ class Rollbacks : public Rig {
     restart(all);
     expect_a_loud_stop();
 
-    const Ran refused = run({"recover", "-g0", "--accept-loss"});
+    const Ran refused = run({"recover", "-g0", "--accept-loss", "--group-count=1"});
     EXPECT_TRUE(refused.code == 1 && mentions(refused.output, "--from")) << refused.output;
     const std::string& chosen = cluster->config().groups[0].names[a];
     const Ran recovered =
