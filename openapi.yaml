@@ -608,7 +608,7 @@ paths:
       responses:
         "200":
           description: >
-            One line for each item, in the order in which they finish. A line waits at most 10 ms
+            One line for each item, in the order in which they finish. A line waits at most 1 ms
             for the others, so read them as they come. If the answer breaks off, the outcome of
             the items without a line is unknown.
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/BatchAnswer"}}}

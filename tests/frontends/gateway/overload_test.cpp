@@ -12,8 +12,9 @@ struct Transport {
   Duration reading_cost{};
   Duration answer_cost{};   // With its reading.
   Duration refusal_cost{};  // With its reading.
+  bool alone = false;       // Each call has a connection to itself.
 };
-constexpr Transport kOverHttp1{Duration(8), Duration(40), Duration(20)};
+constexpr Transport kOverHttp1{Duration(8), Duration(40), Duration(20), true};
 constexpr Transport kOverHttp2{Duration(4), Duration(20), Duration(6)};
 constexpr Transport kInBatches{Duration(1), Duration(20), Duration(2)};
 
@@ -23,17 +24,21 @@ class Rush {
  public:
   // Of every hundred calls, so many are purchases.
   Rush(Transport transport, double times_the_capacity, int purchases = 0) : transport_(transport) {
+    const auto gap = [&] {
+      return next_ < kLength
+                 ? std::chrono::ceil<Duration>(transport.answer_cost / times_the_capacity)
+                 : 2 * transport.answer_cost;
+    };
     for (int calls = 0; spent_ < kLength + 2s;) {
       for (const Duration end = spent_ + 4ms; next_ <= spent_ && spent_ < end; ++calls) {
         const Urgency urgency = calls % 100 < purchases ? Urgency::kPurchase : Urgency::kUsual;
         spent_ += transport.reading_cost;
         const Sent call{next_, urgency};
         triage_.has_time_for(urgency) ? triage_.add(urgency, call) : refuse(call);
-        next_ += next_ < kLength
-                     ? std::chrono::ceil<Duration>(transport.answer_cost / times_the_capacity)
-                     : 2 * transport.answer_cost;
+        next_ += gap();
       }
-      triage_.work();
+      const int64_t unread = std::max(spent_ - next_, Duration()) / gap();
+      triage_.work(transport.alone ? unread : std::min<int64_t>(unread, 1));
       spent_ += std::exchange(owed_, {});
       if (triage_.empty()) spent_ = std::max(spent_, next_);
     }
@@ -118,12 +123,31 @@ TEST(Overload, NoFloodStopsTheSale) {
     EXPECT_GE(Rush(transport, 10).percent_of_capacity(), 10);
 }
 
+TEST(Overload, WhereRefusalsCannotKeepUpHttp1KeepsItsAnswers) {
+  EXPECT_GE(Rush(kOverHttp1, 2, /*purchases=*/5).percent_of_capacity(), 80);
+  EXPECT_GE(Rush(kOverHttp1, 10).percent_of_capacity(), 80);
+}
+
 // A known issue. A refusal costs half an answer, so to tell all the excess takes the whole thread.
 TEST(Overload, AtTwiceItsCapacityHttp1IsExpectedToFallBehind) {
-  const Rush rush(kOverHttp1, 2, /*purchases=*/5);
-  EXPECT_LT(rush.percent_of_capacity(), 50);
-  EXPECT_GE(rush.percent_of_capacity(), 10);
-  EXPECT_GT(rush.longest_purchase, 100ms);
+  EXPECT_GT(Rush(kOverHttp1, 2, /*purchases=*/5).longest_purchase, 100ms);
+}
+
+TEST(Overload, ASwampedThreadRefusesNobodyOnceItHasCaughtUp) {
+  Duration spent{};
+  Triage<int> triage(
+      {[&] { return Instant(spent); }, [&] { return spent; }}, [&](int) { spent += 30us; },
+      [](int) {});
+  const auto take_turn = [&](int calls, size_t unread) {
+    for (spent += 4ms; calls > 0 && triage.has_time_for(Urgency::kUsual); --calls)
+      triage.add(Urgency::kUsual, 0);
+    triage.work(unread);
+  };
+  while (spent < Duration(1s)) take_turn(500, 5000);
+  EXPECT_TRUE(triage.empty());
+  EXPECT_TRUE(triage.is_pressed());
+  take_turn(5, 0);
+  EXPECT_FALSE(triage.is_pressed());
 }
 
 // A known issue. The excess hears promptly, but its refusals take the time of answers.
@@ -146,7 +170,7 @@ TEST(Overload, PurchasesGoBeforeReleasesAndThoseBeforeHolds) {
   triage.add(urgency({}), 'h');
   triage.add(urgency({"hold_1", "release"}), 'r');
   triage.add(urgency({"hold_1", "purchase"}), 'p');
-  triage.work();
+  triage.work(0);
   EXPECT_EQ(order, "prh");
 }
 

@@ -218,7 +218,7 @@ TEST(Writer, BoostReadsBackAnyTextAndName) {
     out.texts("c", std::vector{text, text, text});
     out["d"] = INT64_MIN;
     out["e"] = std::string_view();
-    out[text] = UINT64_MAX;
+    out.named(text) = UINT64_MAX;
     const Value kept(utf8_only(text));
     const Object wanted{{"a", kept},      {"b", Object()}, {"c", Array(3, kept)},
                         {"d", INT64_MIN}, {"e", ""},       {kept.get_string(), UINT64_MAX}};

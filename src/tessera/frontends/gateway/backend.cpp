@@ -4,21 +4,11 @@
 
 #include <algorithm>
 
-#include "tessera/base/prefetch.h"
+#include "tessera/frontends/gateway/lookahead.h"
 #include "tessera/host/os/clock.h"
 #include "tessera/tickets/api/placement.h"
 
 namespace tessera::gateway {
-namespace {
-
-void prefetch_after(const Errands& errands, size_t current) {
-  constexpr size_t kObjectBytes = 384;
-  if (current + 2 < errands.size()) prefetch(errands[current + 2].get(), sizeof(Errand));
-  if (current + 1 == errands.size()) return;
-  for (const void* object : errands[current + 1]->touched) prefetch(object, kObjectBytes);
-}
-
-}  // namespace
 
 GroupId Homes::of(api::EventId event) const {
   const auto found = moved_.find(api::tenant_of(event));
@@ -67,7 +57,7 @@ Backend::Backend(Station& station, Senders& senders) : station_(station) {
 
 void Backend::work(Link& link) { link.alarm->ring_by(link.sender.work(link.leaving)); }
 
-Errand& Backend::add(api::EventId event, client::Callback done) {
+Errand& Backend::add(api::EventId event, OnReply done) {
   const GroupId group = station_.homes.of(event);
   station_.silences.on_asked(event);
   if (!station_.homes.is_underway(event)) station_.silences.on_asked(api::group_scope(group));
@@ -85,11 +75,11 @@ Errand& Backend::add(api::EventId event, client::Callback done) {
   return errand;
 }
 
-void Backend::submit(client::Request request, client::Callback done, Touched touched) {
+void Backend::submit(client::Request request, OnReply done, const Call* call) {
   request.timeout = station_.timeout;
   Errand& errand = add(request.event, std::move(done));
   errand.request = std::move(request);
-  errand.touched = touched;
+  errand.call = call;
 }
 
 void Backend::create_event(client::PackedEvent event, client::Callback done) {
@@ -146,7 +136,7 @@ void Backend::deliver() {
     delivering_.swap(returned_);
   }
   for (std::unique_ptr<Errand>& errand : delivering_) {
-    prefetch_after(delivering_, &errand - delivering_.data());
+    look_ahead_to_answer(delivering_, &errand - delivering_.data());
     if (errand->reply.cause == client::Cause::kAnswered) {
       station_.silences.on_answered(errand->event);
       station_.silences.on_answered(api::group_scope(errand->group));

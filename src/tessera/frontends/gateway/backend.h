@@ -58,7 +58,7 @@ class Backend final : public Origin {
   // The threads' backends divide the senders' sockets among them.
   Backend(Station& station, Senders& senders);
 
-  void submit(client::Request request, client::Callback done, Touched touched = {});
+  void submit(client::Request request, OnReply done, const Call* call = nullptr);
   void create_event(client::PackedEvent event, client::Callback done);
   void amend_event(client::Amendment amendment, client::Callback done);
   void archive_event(api::EventId event, api::Archive archive, client::Callback done);
@@ -70,7 +70,7 @@ class Backend final : public Origin {
     std::unique_ptr<http::Alarm> alarm;
   };
 
-  Errand& add(api::EventId event, client::Callback done);
+  Errand& add(api::EventId event, OnReply done);
   static void work(Link& link);
   void take_back(Errands& errands) override;
   void on_move(api::EventId event, api::Elsewhere place) override;

@@ -10,8 +10,9 @@
 namespace tessera::gateway {
 namespace {
 
-// How long an item's answer waits for the others. A healthy cluster has given them all by then.
-constexpr Duration kGatherTime = 10ms;
+// How long an item's answer waits for others to share its write. If it waited for them all, every
+// call of a batch would be as slow as the slowest.
+constexpr Duration kGatherTime = 1ms;
 constexpr size_t kUsualLineBytes = 384;
 
 void append_line(std::string& out, size_t item, const http::Response& answer) {
@@ -108,6 +109,7 @@ class Item final : public http::Exchange {
     request_.body_claim = http::Claim(terms_.room);
     if (!terms_.make_room_for_call(claim_, head_.size()) || !request_.make_room(item.body.size()))
       return finish(handler().describe(http::Fault::kNoRoom)), false;
+    if (!item.body.empty()) request_.reserve_body(item.body.size());
     request_.body = item.body;
     return true;
   } catch (const json::Error& error) {
@@ -136,8 +138,8 @@ class Item final : public http::Exchange {
   void keep_head(const json::BatchItem& item) {
     head_.reserve(item.method.size() + item.path.size() + item.key.value_or("").size());
     const auto keep = [this](std::string_view text) {
-      head_ += text;
-      return std::string_view(head_).substr(head_.size() - text.size());
+      head_.insert(head_.end(), text.begin(), text.end());
+      return std::string_view(head_.end() - text.size(), text.size());
     };
     const http::Request& whole = batch_->exchange->request();
     request_.method = keep(item.method);
@@ -159,7 +161,7 @@ class Item final : public http::Exchange {
   const size_t number_;
   http::Claim claim_;
   http::Admission terms_;
-  std::string head_;
+  absl::InlinedVector<char, 128> head_;  // A sale's fits.
   http::Request request_;
 };
 
@@ -179,7 +181,7 @@ void start_items(const Call& call, std::span<const std::string_view> lines) {
   const auto batch = std::make_shared<Batch>(call, std::ranges::count_if(lines, has_item));
   for (size_t number = 0; number < lines.size(); ++number) {
     if (!has_item(lines[number])) continue;
-    auto item = std::make_shared<Item>(batch, number);
+    auto item = http::make_recycled<Item>(batch, number);
     if (item->accept(lines[number])) call.services.handler.handle(std::move(item));
   }
 }

@@ -355,13 +355,13 @@ void serve_command(const SharedCall& call) {
       lane_for_body(*call, heavy), call, [call = call.get()] { return build_request(*call); },
       [call](client::Request&& request) {
         // Only a name can make it start again. The next call finds this memory in the cache.
-        if (json::parse_event(call->reference)) std::string().swap(call->exchange->request().body);
+        if (json::parse_event(call->reference)) call->exchange->request().free_body();
         const Services& services = call->services;
         Backend& backend =
             call->route.role == Role::kOperator ? *services.operators : services.sale;
-        backend.submit(std::move(request),
-                       [call](client::Reply&& reply) { answer(call, std::move(reply)); },
-                       {call.get(), call->exchange.get()});
+        backend.submit(
+            std::move(request), [call](client::Reply&& reply) { answer(call, std::move(reply)); },
+            call.get());
       });
 }
 

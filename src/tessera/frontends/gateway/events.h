@@ -69,7 +69,7 @@ class EventCache {
   const size_t max_bytes_;
   std::mutex mutex_;
   Entries entries_;  // Last used first.
-  std::unordered_map<api::EventId, Entries::iterator> by_id_;
+  absl::flat_hash_map<api::EventId, Entries::iterator> by_id_;
   std::unordered_map<std::string, Named> names_;
   size_t shares_ = 0;
   size_t excess_ = 0;

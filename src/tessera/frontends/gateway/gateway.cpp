@@ -11,6 +11,7 @@
 #include "tessera/frontends/gateway/cluster_view.h"
 #include "tessera/frontends/gateway/date_names.h"
 #include "tessera/frontends/gateway/feeds.h"
+#include "tessera/frontends/gateway/lookahead.h"
 #include "tessera/frontends/gateway/lookout.h"
 #include "tessera/frontends/gateway/metrics.h"
 #include "tessera/frontends/gateway/overload.h"
@@ -181,17 +182,19 @@ bool make_room_for_query(Call& call) {
   return call.query_claim.grow_to(count * kParameterBytes);
 }
 
-void begin_call(const SharedCall& call) {
-  const http::Request& request = call->exchange->request();
-  try {
-    if (!make_room_for_query(*call))
-      return call->exchange->respond(to_response(problem_of(http::Fault::kNoRoom)));
-    if (call->is_write() && request.idempotency_key) call->key = read_key(*request.idempotency_key);
-  } catch (const json::Error& error) {
-    return call->exchange->respond(to_response(problem_of(error.status(), error.what())));
-  }
-  call->route.serve(call);
+// Takes what the call needs from its head, while that is in the cache. False if it has been
+// refused.
+bool take_head(Call& call) try {
+  const http::Request& request = call.exchange->request();
+  if (!make_room_for_query(call))
+    return call.exchange->respond(to_response(problem_of(http::Fault::kNoRoom))), false;
+  if (call.is_write() && request.idempotency_key) call.key = read_key(*request.idempotency_key);
+  return true;
+} catch (const json::Error& error) {
+  return call.exchange->respond(to_response(problem_of(error.status(), error.what()))), false;
 }
+
+void begin_call(const SharedCall& call) { call->route.serve(call); }
 
 void refuse_call(const SharedCall& call) {
   call->exchange->respond(no_time_for(call->exchange->request()));
@@ -267,15 +270,16 @@ class Handler final : public http::Handler {
         scope_of(*found.route) != config::Scope::kSell)
       log_write(*bearer_.token, request);
 
-    auto call = std::make_shared<Call>(Call{services_, *found.route, std::move(exchange),
-                                            std::move(found.reference), std::move(found.item),
-                                            std::move(target.query), operation_of(request)});
+    auto call = http::make_recycled<Call>(Call{services_, *found.route, std::move(exchange),
+                                               std::move(found.reference), std::move(found.item),
+                                               std::move(target.query), operation_of(request)});
+    if (!take_head(*call)) return;
     urgency ? triage_.add(*urgency, std::move(call)) : begin_call(call);
   }
 
   [[nodiscard]] bool has_work() const override { return !triage_.empty(); }
   [[nodiscard]] bool is_pressed() const override { return triage_.is_pressed(); }
-  void work() override { triage_.work(); }
+  void work(size_t unread) override { triage_.work(unread); }
 
   http::Response describe(http::Fault fault) override { return to_response(problem_of(fault)); }
 
@@ -306,7 +310,8 @@ class Handler final : public http::Handler {
   Feeds feeds_;
   SeatMaps seat_maps_;
   Services services_;
-  Triage<SharedCall> triage_{real_clocks(), begin_call, refuse_call};
+  Triage<SharedCall> triage_{
+      real_clocks(), begin_call, refuse_call, {kCallsAhead, look_ahead_to_serve}};
   // The request that was admitted last, which is nearly always the one that is handled next.
   const http::Request* admitted_ = nullptr;
   Target target_;

@@ -35,7 +35,7 @@ unsigned http_status_of(api::Status status) {
 }
 
 void write_members(json::Writer& out, const json::Object& members) {
-  for (const auto& member : members) out[member.key()] = member.value();
+  for (const auto& member : members) out.named(member.key()) = member.value();
 }
 
 }  // namespace

@@ -1,14 +1,18 @@
 // One client that all of a gateway's threads share, so that a group sees one sender.
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <deque>
 #include <mutex>
 #include <thread>
 
 #include "tessera/host/client/embedded_client.h"
+#include "tessera/host/http/recycled.h"
 
 namespace tessera::gateway {
 
+struct Call;
 struct Errand;
 using Errands = std::vector<std::unique_ptr<Errand>>;
 
@@ -22,20 +26,25 @@ class Origin {
   virtual void on_move(api::EventId event, api::Elsewhere place) = 0;
 };
 
-// Objects that a callback will use. They have left the cache by the time of its reply.
-using Touched = std::array<const void*, 2>;
+// It holds a shared pointer without allocating, which a client::Callback cannot.
+using OnReply = absl::AnyInvocable<void(client::Reply&&)>;
 
 // One call, on its way to a sender and back.
-struct Errand {
+struct Errand final {
+  static void* operator new(size_t /*bytes*/) { return http::Recycled<Errand>::allocate(1); }
+  static void operator delete(void* memory) {
+    http::Recycled<Errand>::deallocate(static_cast<Errand*>(memory), 1);
+  }
+
   Origin* origin = nullptr;
   api::EventId event = 0;
-  GroupId group = 0;  // Where its origin expected the event.
-  Touched touched{};
+  GroupId group = 0;           // Where its origin expected the event.
+  const Call* call = nullptr;  // If `done` keeps one that has its event, and will answer it.
   client::Request request;
   // For what takes the client several requests. If it is set, it is done in place of `request`.
   std::function<void(client::EmbeddedClient&, client::Callback)> steps;
-  client::Callback done;  // For the origin's thread.
-  client::Reply reply;    // Without `encoded`.
+  OnReply done;         // For the origin's thread.
+  client::Reply reply;  // Without `encoded`.
 };
 
 // It has no thread. Whichever thread has something for it does its work, unless another is at it,

@@ -6,3 +6,4 @@ tessera_module(http
   USES net os
   PRIVATE_LIBS Boost::url OpenSSL::SSL PkgConfig::http_libraries Threads::Threads
                absl::flat_hash_map fmt::fmt)
+tessera_optimize_at_link(http)

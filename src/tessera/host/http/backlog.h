@@ -14,6 +14,8 @@ class Backlog {
     virtual ~Member() = default;
     // It does a bounded amount of work, and joins again if it has more.
     virtual void take_turn() = 0;
+    // Its turn is next, so it starts to load into the cache what that will touch.
+    virtual void prefetch_rest() const = 0;
 
    private:
     friend class Backlog;
@@ -24,6 +26,7 @@ class Backlog {
   // For work that can wait. It gets a small part of each slice.
   void defer(std::function<void()> chore) { chores_.push_back(std::move(chore)); }
   [[nodiscard]] bool empty() const { return queue_.empty() && chores_.empty(); }
+  [[nodiscard]] size_t size() const { return queue_.size(); }
   // Gives turns for a few milliseconds.
   void run_slice();
 

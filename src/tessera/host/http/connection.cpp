@@ -1,5 +1,6 @@
 #include "tessera/host/http/connection.h"
 
+#include "tessera/base/prefetch.h"
 #include "tessera/host/os/clock.h"
 
 namespace tessera::http {
@@ -73,7 +74,10 @@ void Connection::leave() {
   site_.on_closed();
 }
 
-void Connection::set_deadline(Instant deadline) { alarm_->ring_by(deadline_ = deadline); }
+void Connection::set_deadline(Instant deadline) {
+  deadline_ = deadline;
+  if (deadline < alarm_rings_) alarm_->ring_by(alarm_rings_ = deadline);
+}
 
 void Connection::enter(State state, Duration limit) {
   state_ = state;
@@ -81,7 +85,8 @@ void Connection::enter(State state, Duration limit) {
 }
 
 void Connection::on_alarm() {
-  if (os::now() < deadline_) return alarm_->ring_by(deadline_);
+  alarm_rings_ = kNever;
+  if (os::now() < deadline_) return set_deadline(deadline_);
   deadline_ = kNever;
   if (state_ == State::kServing) return protocol_->on_deadline();
   state_ == State::kGreeting ? finish() : close();
@@ -91,6 +96,8 @@ void Connection::on_ready(Readiness readiness) {
   stream_->note(readiness);
   go_on_soon();
 }
+
+void Connection::prefetch_rest() const { prefetch(protocol_.get(), kExchangeBytes); }
 
 void Connection::take_turn() {
   // Callers who wait open more connections, whose handshakes would make them wait longer.

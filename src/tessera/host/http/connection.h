@@ -114,6 +114,7 @@ class Connection final : public EventLoop::Watcher,
 
   void on_ready(Readiness readiness) override;
   void take_turn() override;
+  void prefetch_rest() const override;
   void on_alarm();
   void enter(State state, Duration limit);
   void shake_hands();
@@ -129,6 +130,7 @@ class Connection final : public EventLoop::Watcher,
   bool draining_ = false;
   std::atomic<bool> peer_has_closed_ = false;
   Instant deadline_ = kNever;
+  Instant alarm_rings_ = kNever;        // Kept here too, since the alarm is seldom in the cache.
   std::optional<Instant> lingers_for_;  // When the request began whose rest it drops.
   size_t discarded_bytes_ = 0;
   std::optional<Stream> stream_;

@@ -15,6 +15,9 @@ namespace tessera::http {
 // and a viewer follows a stream. What a viewer or a reader asks for is safe to ask again.
 enum class Rank : uint8_t { kStranger, kViewer, kReader, kWriter };
 
+// As much of an exchange or a protocol as each request touches.
+constexpr size_t kExchangeBytes = 640;
+
 // One request that awaits its answer. Use it on its own thread only.
 class Exchange {
  public:
@@ -26,6 +29,9 @@ class Exchange {
   [[nodiscard]] virtual bool is_open() const = 0;
   // The peer has gone, or has closed only its own side: TCP does not say which. Any thread may ask.
   [[nodiscard]] virtual bool peer_has_closed() const = 0;
+
+  // Starts to load into the cache what `respond` will touch beside the exchange itself.
+  virtual void prefetch_rest() const {}
 
   // The rest is only for an exchange that the server has made.
 
@@ -111,9 +117,10 @@ class Handler {
   virtual std::variant<Admission, Response> admit(const Request& head) = 0;
   virtual void handle(std::shared_ptr<Exchange> exchange) = 0;
   // `handle` may put a request off, so that all others can be read first. `work` then goes on with
-  // some, in turn with the thread's reading, for as long as it has any.
+  // some, in turn with the thread's reading, for as long as it has any. It hears how many
+  // connections the reading has not got round to.
   [[nodiscard]] virtual bool has_work() const { return false; }
-  virtual void work() {}
+  virtual void work(size_t /*unread*/) {}
   // It refuses requests for want of processor time.
   [[nodiscard]] virtual bool is_pressed() const { return false; }
   virtual Response describe(Fault fault) = 0;

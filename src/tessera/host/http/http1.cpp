@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "tessera/base/prefetch.h"
 #include "tessera/host/http/connection.h"
 #include "tessera/host/http/head.h"
 #include "tessera/host/os/clock.h"
@@ -24,6 +25,7 @@ class Http1 final : public Protocol, public Exchange {
   [[nodiscard]] bool is_open() const override { return connection_.is_open(); }
   [[nodiscard]] bool peer_has_closed() const override { return connection_.peer_has_closed(); }
   [[nodiscard]] bool take_place(Rank rank) override { return connection_.take_place(rank); }
+  void prefetch_rest() const override { prefetch(&connection_, sizeof connection_); }
 
   void respond(Response response) override {
     if (!is_open()) return;
@@ -164,6 +166,7 @@ class Http1 final : public Protocol, public Exchange {
   }
 
   void read() {
+    prefetch(head_text_.data(), std::min(head_text_.size(), kExchangeBytes));
     if (std::exchange(unparsed_, false) && !input_.empty()) take({});
     for (int reads = 0; state_ == State::kIdle || state_ == State::kReading; ++reads) {
       if (reads == kReadsAtOnce || unparsed_) return connection_.go_on_soon();
@@ -250,6 +253,7 @@ class Http1 final : public Protocol, public Exchange {
     if (parser_->is_done() && next < rest.size() && rest[next] == '{')
       return site_.handler->describe(Fault::kMalformed);
     parser_->body_limit(terms_.max_body_bytes);
+    if (framing.length) request_.reserve_body(*framing.length);
     connection_.set_deadline(request_.arrived + site_.time_for(framing.most_bytes(terms_)));
     return std::nullopt;
   }
@@ -286,7 +290,8 @@ class Http1 final : public Protocol, public Exchange {
 
   // Returns false if it has to wait.
   bool flush(std::string_view text) {
-    stream().write(text, shared_rest_);
+    // The line break that ends a chunk follows it at once.
+    stream().write(text, shared_rest_, /*more=*/parts_ && shared_output_ && version_ >= 11);
     if (!text.empty() || !output_.empty()) std::string(text).swap(output_);
     if (stream().broken()) return connection_.close(), true;
     if (!output_.empty() || !shared_rest_.empty()) return false;

@@ -2,6 +2,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "tessera/host/http/http2_exchange.h"
+#include "tessera/host/http/recycled.h"
 
 namespace tessera::http {
 namespace {
@@ -99,7 +100,7 @@ class Http2 final : public Protocol, public Session {
   void on_head_begin(int32_t id) override {
     // The library takes new streams until the GOAWAY has left, though that disowns them.
     if (going_away_) return;
-    streams_.emplace(id, std::make_shared<Http2Exchange>(carrier_, id));
+    streams_.emplace(id, make_recycled<Http2Exchange>(carrier_, id));
     crowded_ = carrier_.roomless == Http2Exchange::Carrier::kMaxRoomless;
   }
 

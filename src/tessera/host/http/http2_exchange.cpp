@@ -47,7 +47,6 @@ bool Http2Exchange::on_head_end(bool has_body, bool alone) {
   if (roomless_ && ++carrier_.roomless > Carrier::kMaxRoomless)
     return reset(NGHTTP2_REFUSED_STREAM), false;
   if (refusal) return respond(std::move(*refusal)), true;
-  if (framing_.length) request_.body.reserve(*framing_.length + kBodyPadding);
   set_deadline(request_.arrived + site_.time_for(framing_.most_bytes(terms_)));
   if (expects_invitation_ && has_body) {
     const nghttp2_nv status = Session::field(":status", "100");
@@ -64,6 +63,8 @@ void Http2Exchange::on_data(std::string_view data) {
   if (size > terms_.max_body_bytes) return refuse(Fault::kBodyTooLarge);
   // A body of unknown length grows by doubling.
   if (framing_.open_ended && !request_.make_room(2 * size)) return refuse(Fault::kNoRoom);
+  // Not at the head, since a caller who is behind sends hundreds of heads before their bodies.
+  if (framing_.length && request_.body.empty()) request_.reserve_body(*framing_.length);
   request_.body += data;
 }
 

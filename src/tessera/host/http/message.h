@@ -41,8 +41,12 @@ struct Request {
   [[nodiscard]] bool make_room(size_t bytes) {
     return bytes <= kSmallBytes || body_claim.grow_to(bytes + std::min(bytes, kBodyReadBytes));
   }
+  // While the body is empty.
+  void reserve_body(size_t bytes);
+  // It keeps its room.
+  void free_body();
   void drop_body() {
-    std::string().swap(body);
+    free_body();
     body_claim.set(0);
   }
 };

@@ -100,7 +100,7 @@ class Worker {
       while (!stopping_) {
         loop_.wait(site_.backlog.empty() && !handler_->has_work() ? kNever : Instant());
         site_.backlog.run_slice();
-        handler_->work();
+        handler_->work(site_.backlog.size());
         // A call is sent, its reply is taken, and its answer is written, each by a task.
         for (int step = 0; step < 3; ++step) loop_.run_tasks();
       }

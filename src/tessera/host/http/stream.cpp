@@ -214,8 +214,9 @@ size_t Stream::send(std::string_view first, std::string_view second) {
   std::array<iovec, 2> pieces{{{const_cast<char*>(first.data()), first.size()},
                                {const_cast<char*>(second.data()), second.size()}}};
   const msghdr both{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
-  const ssize_t sent = second.empty() ? ::send(fd(), first.data(), first.size(), MSG_NOSIGNAL)
-                                      : sendmsg(fd(), &both, MSG_NOSIGNAL);
+  const int flags = MSG_NOSIGNAL | (more_ ? MSG_MORE : 0);
+  const ssize_t sent = second.empty() ? ::send(fd(), first.data(), first.size(), flags)
+                                      : sendmsg(fd(), &both, flags);
   if (sent < 0 && errno != EAGAIN) broken_ = true, error_ = errno;
   return std::max<ssize_t>(sent, 0);
 }
@@ -272,7 +273,8 @@ size_t Stream::read(std::span<char> into) {
   return 0;
 }
 
-void Stream::write(std::string_view& first, std::string_view& second) {
+void Stream::write(std::string_view& first, std::string_view& second, bool more) {
+  more_ = more;
   while (!first.empty() || !second.empty()) {
     size_t sent = 0;
     if (ssl_ == nullptr) {
@@ -281,10 +283,11 @@ void Stream::write(std::string_view& first, std::string_view& second) {
                !succeeds(SSL_write_ex, next.data(), next.size(), &sent)) {
       sent = 0;
     }
-    if (sent == 0) return;
+    if (sent == 0) break;
     second.remove_prefix(sent - std::min(sent, first.size()));
     first.remove_prefix(std::min(sent, first.size()));
   }
+  more_ = false;
 }
 
 bool Stream::finish() {

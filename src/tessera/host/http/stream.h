@@ -58,7 +58,8 @@ class Stream {
   // How many bytes it got.
   size_t read(std::span<char> into);
   // Drops what it has sent from the front of the two. The next call must begin with the rest.
-  void write(std::string_view& first, std::string_view& second);
+  // If `more` is written straight after them, all can leave in one packet.
+  void write(std::string_view& first, std::string_view& second, bool more = false);
   // Whether the peer has been told that nothing more comes. Later reads are only to be thrown away.
   bool finish();
 
@@ -89,6 +90,7 @@ class Stream {
   os::Descriptor socket_;
   EventLoop::Event watch_;
   int error_ = 0;
+  bool more_ = false;                           // During a write.
   std::optional<size_t> handshake_bytes_left_;  // Only during a server's handshake.
   // All that a client has sent, while that is too little for its hello to begin. OpenSSL's state is
   // dropped in each pause, and gets this again.

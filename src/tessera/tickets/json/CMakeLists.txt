@@ -4,3 +4,4 @@ find_package(simdjson 3 REQUIRED GLOBAL)
 
 tessera_module(json USES api compare LIBS Boost::json
   PRIVATE_LIBS absl::strings absl::time fmt::fmt simdjson::simdjson)
+tessera_optimize_at_link(json)

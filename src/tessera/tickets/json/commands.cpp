@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "tessera/base/prefetch.h"
 #include "tessera/tickets/compare/encodings.h"
 
 namespace tessera::json {
@@ -320,9 +321,13 @@ api::Archive read_archive(Fields& fields) {
 Bytes read_payload(Fields& fields) {
   thread_local std::string decoded;  // It stays in the cache. A body bounds its size.
   std::string_view payload = fields.text_or("payload", "");
+  Bytes bytes;
   if (fields.has("payload_base64")) {
     if (fields.has("payload")) throw Error("give payload or payload_base64, not both");
     const std::string_view text = fields.text("payload_base64");
+    // Its memory comes into the cache while the text is decoded.
+    bytes.reserve(std::min(text.size() / 4 * 3, kMaxPayloadBytes));
+    prefetch(bytes.data(), bytes.capacity());
     if (!absl::Base64Unescape({text.data(), text.size()}, &decoded)) {
       throw Error("payload_base64 is not base64");
     }
@@ -332,7 +337,8 @@ Bytes read_payload(Fields& fields) {
     throw Error(fmt::format("the payload has {} bytes, and the limit is {}", payload.size(),
                             kMaxPayloadBytes));
   }
-  return copy_of(bytes_of(payload));
+  bytes.assign(bytes_of(payload).begin(), bytes_of(payload).end());
+  return bytes;
 }
 
 }  // namespace tessera::json

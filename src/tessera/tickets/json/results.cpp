@@ -41,7 +41,7 @@ void write_counts(Writer& out, const api::Counts& counts) {
 }
 
 template <class Named>
-void put_counts(Writer& out, std::string_view name, const std::vector<api::Counts>& all,
+void put_counts(Writer& out, Name name, const std::vector<api::Counts>& all,
                 const std::vector<Named>& named) {
   // The parts of a section have one name, and are shown as one.
   std::vector<std::pair<std::string_view, api::Counts>> sums;
@@ -425,7 +425,7 @@ class ResultWriter {
     if (lineage.package != 0) out["package"] = order_text(lineage.package);
     if (!lineage.package_reference.empty()) out["package_reference"] = lineage.package_reference;
     if (lineage.from.order != 0)
-      out.object(lineage.received ? "passed_from" : "replaces",
+      out.object(lineage.received ? Name("passed_from") : Name("replaces"),
                  [&](Writer& inner) { write_order_ref(inner, lineage.from); });
     if (count_of(lineage.passed) == 0) return;
     out.object("passed", [&](Writer& passed) {
@@ -488,7 +488,7 @@ void write_change(Writer& out, const api::Change& change, api::Cursor cursor,
   if (change.order != 0) out["order"] = order_text(change.order);
   if (change.deadline != 0) out["expires_at"] = time_letters(change.deadline);
   if (change.rewound_ms != 0)
-    out[change.kind == api::ChangeKind::kReturned ? "returned_ms" : "rewound_ms"] =
+    out.named(change.kind == api::ChangeKind::kReturned ? "returned_ms" : "rewound_ms") =
         change.rewound_ms;
 }
 

@@ -16,6 +16,12 @@ Writer::Writer() { json_.StartObject(); }
   json_.String(text.empty() ? "" : text.data(), text.size());
 }
 
+void Writer::put_plain(std::string_view text) {
+  json_.Prefix(rapidjson::kStringType);
+  char* const quoted = text_.Push(text.size() + 2);
+  quoted[0] = quoted[1 + text.copy(quoted + 1, text.size())] = '"';
+}
+
 void Writer::put_tree(const Value& value) {
   const std::string text = boost::json::serialize(value);
   json_.RawValue(text.data(), text.size(), rapidjson::kObjectType);

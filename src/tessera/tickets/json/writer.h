@@ -11,6 +11,14 @@
 
 namespace tessera::json {
 
+// A member's name that stands in the code. The compiler checks that it needs no escape.
+struct Name {
+  consteval Name(const char* literal) : text(literal) {  // NOLINT(google-explicit-constructor)
+    if (text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") != text.npos) std::abort();
+  }
+  std::string_view text;
+};
+
 class Writer {
  public:
   // Awaits its value. Text goes through utf8_only().
@@ -25,18 +33,20 @@ class Writer {
 
   Writer();
 
-  Member operator[](std::string_view name) { return put(name), Member{*this}; }
+  Member operator[](Name name) { return put_plain(name.text), Member{*this}; }
+  // For a name that is any text.
+  Member named(std::string_view name) { return put(name), Member{*this}; }
 
   // Calls `write(Writer&)` for the inner object's members.
   template <class Write>
-  void object(std::string_view name, Write write) {
-    put(name);
+  void object(Name name, Write write) {
+    put_plain(name.text);
     element(write);
   }
   // `write()` calls `element` for each object of the array.
   template <class Write>
-  void array(std::string_view name, Write write) {
-    put(name);
+  void array(Name name, Write write) {
+    put_plain(name.text);
     json_.StartArray();
     write();
     json_.EndArray();
@@ -49,14 +59,14 @@ class Writer {
   }
   // Calls `write(Writer&, item)` for the members of each item's object.
   template <class Items, class Write>
-  void objects(std::string_view name, const Items& items, Write write) {
+  void objects(Name name, const Items& items, Write write) {
     array(name, [&] {
       for (const auto& item : items) element([&](Writer& inner) { write(inner, item); });
     });
   }
   // An array of `text_of(item)`.
   template <class Items, class TextOf = std::identity>
-  void texts(std::string_view name, const Items& items, TextOf text_of = {}) {
+  void texts(Name name, const Items& items, TextOf text_of = {}) {
     array(name, [&] {
       for (const auto& item : items) put(text_of(item));
     });
@@ -70,10 +80,18 @@ class Writer {
  private:
   static constexpr size_t kFirstBytes = 1 * kKiB;  // A sale's answer fits.
 
+  // It lets text that needs no escape be copied whole.
+  struct Json : rapidjson::Writer<rapidjson::StringBuffer> {
+    using Writer::Prefix;
+    using Writer::Writer;
+  };
+
   void put(std::string_view text);
+  void put_plain(std::string_view text);
+  // An ID or a time, as scalars.h spells it.
   template <size_t kSize>
   void put(const std::array<char, kSize>& letters) {
-    put(std::string_view(letters.data(), kSize));
+    put_plain({letters.data(), kSize});
   }
   void put(std::same_as<bool> auto flag) { json_.Bool(flag); }
   void put(std::signed_integral auto number) { json_.Int64(number); }
@@ -84,7 +102,7 @@ class Writer {
 
   rapidjson::CrtAllocator allocator_;
   rapidjson::StringBuffer text_{&allocator_, kFirstBytes};
-  rapidjson::Writer<rapidjson::StringBuffer> json_{text_, &allocator_};
+  Json json_{text_, &allocator_};
 };
 
 // Adds to a tree what `write(Writer&, arguments...)` writes.
