@@ -119,6 +119,7 @@ class WaitingList(ClusterTest):
             (f"{plain}/offers/stream", 404, "no_waiting_list"),
         ]:
             self.assertEqual(self.operator.get(path).problem, (status, code, "not_done"), path)
+        self.assertIn("for offers start at 0", self.sale.get(f"{event}/offers?after=99")["title"])
         self.assertEqual(self.sale.get(f"{event}/waiting-list")["entries"], 1)
 
     def test_each_operation_needs_its_scope(self) -> None:
