@@ -6,7 +6,7 @@ import unittest
 from contextlib import ExitStack, closing
 from typing import Any
 
-from harness import ClusterTest, seats, send_signal, small_manifest
+from harness import ClusterTest, seats, send_signal, small_manifest, tessera
 
 ONE_PLACE = {"buyer": "1", "standing": {"pool": "Floor", "count": 1}}
 
@@ -43,6 +43,14 @@ class Batches(ClusterTest):
             self.assertEqual((line["status"], line["body"], str(line.get("group"))),
                              (alone.status, alone.body, str(alone.headers["Tessera-Group"])))
         self.assertEqual(self.sale.get(event)["total"]["held"], 6)
+
+    def test_the_command_line_can_repeat_a_call_with_a_counted_key(self) -> None:
+        event, key = self.create(), f"tessera:{'5a' * 16}:1"
+        held = self.sale.post(f"{event}/holds", {"buyer": "7", "best": {"count": 1}}, key)
+        again = tessera("hold", event.split("/")[-1], "--buyer", 7, "--best", 1, "--key", key,
+                        "-c", self.folder / "cluster.toml")
+        self.assertIn(held["hold"], again.stdout)
+        self.assertEqual(self.sale.get(event)["total"]["held"], 1)
 
     def test_reads_large_and_small(self) -> None:
         manifest = small_manifest()

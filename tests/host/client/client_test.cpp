@@ -352,6 +352,13 @@ TEST(Outcomes, NotDoneTakesARefusalOrAnIdThatWasNeverSent) {
             Outcome::kUnknown);
 }
 
+TEST(Keys, OnlyOneSpellingOfAnIdIsCounted) {
+  const std::string client = "tessera:0123456789abcdef00000000000000ff:";
+  EXPECT_EQ(id_from_key(client + "7"), (RequestId{{.high = 0x0123456789abcdef, .low = 0xff}, 7}));
+  for (const char* counter : {"07", "0", "7 ", "", "9007199254740992"})
+    EXPECT_EQ(id_from_key(client + counter).counter, 0U) << counter;
+}
+
 TEST(Keys, HashAsPublishedSoThatAnyVersionCanRetryThem) {
   // SHA-256("abc") begins ba7816bf8f01cfea 414140de5dae2223.
   EXPECT_EQ(id_from_key("abc"), (RequestId{{0xeacf018fbf1678ba, 0x2322ae5dde404141}, 0}));

@@ -1,10 +1,8 @@
 #include "tessera/frontends/gateway/gateway.h"
 
 #include <absl/strings/str_replace.h>
-#include <fmt/compile.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
-
-#include <charconv>
 
 #include "tessera/frontends/gateway/assets.h"
 #include "tessera/frontends/gateway/batch.h"
@@ -21,7 +19,6 @@
 #include "tessera/frontends/gateway/target.h"
 #include "tessera/host/config/text_file.h"
 #include "tessera/host/os/memory.h"
-#include "tessera/replication/wire/strand.h"
 
 namespace tessera::gateway {
 namespace {
@@ -60,28 +57,6 @@ struct Shared {
   size_t handlers = 0;
 };
 
-// "tessera:CLIENT:COUNTER". Each ID has one spelling, so that keys which differ stay apart.
-std::optional<RequestId> read_counted_key(std::string_view key) {
-  constexpr std::string_view kPrefix = "tessera:";
-  constexpr size_t kDigits = 2 * sizeof(uint64_t);
-  constexpr uint64_t kCounterEnd = uint64_t{1} << 53;
-  if (!key.starts_with(kPrefix) || key.size() < kPrefix.size() + 2 * kDigits + 2)
-    return std::nullopt;
-  RequestId id;
-  const char* client = &key[kPrefix.size()];
-  std::from_chars(client, client + kDigits, id.client.high, 16);
-  std::from_chars(client + kDigits, client + 2 * kDigits, id.client.low, 16);
-  std::from_chars(client + 2 * kDigits + 1, key.data() + key.size(), id.counter);
-  std::array<char, 64> text;
-  const char* end = fmt::format_to(text.data(), FMT_COMPILE("tessera:{:016x}{:016x}:{}"),
-                                   id.client.high, id.client.low, id.counter);
-  const bool counted = key == std::string_view(text.data(), end) && id.client != Uid{} &&
-                       id.counter > 0 && id.counter < kCounterEnd;
-  // Format 4 would take such a client's earlier results for a strand's, and run a retry again.
-  const bool names_a_strand = wire::is_on_strand(id) && id.client == wire::strand_of(id);
-  return counted && !names_a_strand ? std::optional(id) : std::nullopt;
-}
-
 // The IETF draft puts the key in quotes, with escapes, and most callers don't. Both mean the same
 // key.
 RequestId read_key(std::string_view key) {
@@ -93,8 +68,7 @@ RequestId read_key(std::string_view key) {
   if (key.empty() || key.size() > kMaxKeyBytes) {
     throw json::Error(fmt::format("Idempotency-Key must have 1 to {} bytes", kMaxKeyBytes));
   }
-  const std::optional<RequestId> counted = read_counted_key(key);
-  return counted ? *counted : client::id_from_key(key);
+  return client::id_from_key(key);
 }
 
 client::Operation operation_of(const http::Request& head) {

@@ -27,7 +27,8 @@ struct Request {
   bool id_is_new = false;
 };
 
-// The ID for a free-form idempotency key: the first half of its SHA-256, with counter 0.
+// The ID for an idempotency key, as a gateway gives it too: the first half of its SHA-256, with
+// counter 0. A key of the form "tessera:CLIENT:COUNTER" is that ID itself.
 RequestId id_from_key(std::string_view key);
 
 // Creation is safe to repeat: the same name and manifest always give the same event, or a
