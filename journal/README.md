@@ -137,6 +137,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Its threads and its parser | [gateway](gateway.md) |
 | How its threads share one client for each group | [gateway-senders](gateway-senders.md) |
 | Where its processor time goes | [gateway-cost](gateway-cost.md) |
+| What it does once refusals cannot keep up | [swamped-gateway](swamped-gateway.md) |
 | How the clients for TypeScript and Python batch, retry and make keys | [web-clients](web-clients.md) |
 | How its memory is bounded | [gateway-memory](gateway-memory.md) |
 | HTTP/2, batches, overload and public maps | [gateway-http2](gateway-http2.md) |
@@ -219,6 +220,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | `recover` sold a seat twice in four ways | [recover-trusted-files-and-silence](bugs/recover-trusted-files-and-silence.md) |
 | A date's stored refusals were lost | [a-dates-refusals-were-lost](bugs/a-dates-refusals-were-lost.md) |
 | Archiving named no consumers of the feed | [archiving-without-consumers](bugs/archiving-without-consumers.md) |
+| A counted key ran twice between a gateway and the library | [counted-key-runs-twice](bugs/counted-key-runs-twice.md) |
 | Two releases stored a series' refusal under different keys | [series-filed-by-name-before-the-switch](bugs/series-filed-by-name-before-the-switch.md) |
 | An exchange that took effect was called not done (partly open) | [retry-meets-an-archived-date](bugs/retry-meets-an-archived-date.md) |
 | A key without a draw ran twice across the switch | [key-without-a-draw-runs-twice](bugs/key-without-a-draw-runs-twice.md) |
