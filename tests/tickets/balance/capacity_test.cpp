@@ -43,6 +43,17 @@ TEST_F(Gauging, TheBacklogOfAStallShowsNoLimit) {
   EXPECT_EQ(gauge_.read().limit, 0);
 }
 
+TEST_F(Gauging, ABadSpellIsNotTakenForTheLimitUnlessItLasts) {
+  serve(1000, 10s);
+  serve(500, 5s, /*shed=*/true);
+  EXPECT_EQ(presumed(), 1000);
+  serve(400, 1min);
+  EXPECT_EQ(presumed(), 1000);
+  serve(1000, 10s);
+  serve(500, 11s, /*shed=*/true);
+  EXPECT_NEAR(presumed(), 500, 50);
+}
+
 TEST_F(Gauging, ANearlyFullThreadShowsTheLimitBeforeAnyCallIsShed) {
   serve(300, 10s, /*shed=*/false, /*busy=*/0.7);
   EXPECT_EQ(gauge_.read().limit, 0);

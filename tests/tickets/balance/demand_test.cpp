@@ -411,6 +411,22 @@ TEST(UnequalGroups, CapacitiesThatSwingByAFifthCauseFewMoves) {
   });
 }
 
+// As on virtual machines: each group in turn loses two fifths of its capacity for 4 s. Taking each
+// spell for a limit made over 100 moves.
+TEST(UnequalGroups, BadSpellsThatGoFromGroupToGroupAreNotChased) {
+  for_loads_and_seeds({0.75, 0.9}, [](double of_capacity, unsigned seed) {
+    Market market(of_capacity * kGroups * kCapacity, seed);
+    market.run_for(15s);
+    market.take_orders();
+    for (size_t spell = 0; spell < 4 * kGroups; ++spell) {
+      market.set_capacity(spell % kGroups, 0.6);
+      market.run_for(4s);
+      market.set_capacity(spell % kGroups, 1);
+    }
+    EXPECT_LE(market.take_orders(), 30);
+  });
+}
+
 TEST(UnequalGroups, AShowThatIsLargerThanAnyGroupGetsAStrongOneAndStaysThere) {
   for_loads_and_seeds({0.8}, [](double of_capacity, unsigned seed) {
     Market market = unequal_market(of_capacity, seed);

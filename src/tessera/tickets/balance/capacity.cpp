@@ -52,6 +52,7 @@ void Gauge::measure(double latest, double lately, bool shed) {
   averaged_ = std::min(averaged_ + 1, kMostAveraged);
   variance_ += ((latest - limit_) * (latest - limit_) - variance_) / averaged_;
   limit_ += (latest - limit_) / (averaged_ + 1);
+  served_before_ = std::ranges::max(served_);
   has_shed_ = shed;
   age_ = {};
   carried_ = 0;
@@ -60,21 +61,23 @@ void Gauge::measure(double latest, double lately, bool shed) {
 void Gauge::follow(const Period& period) {
   std::shift_left(recent_.begin(), recent_.end(), 1);
   recent_.back() = period;
+  const Period sum = sum_of(recent_);
+  std::shift_left(served_.begin(), served_.end(), 1);
+  served_.back() = recent_.front().length > 0us ? per_s(sum.served, sum.length) : 0;
   age_ += period.length;
   if (age_ > kForgottenAfter) limit_ = 0;
   pressure_ = std::clamp(pressure_ + (period.shed ? 1 : -1), 0, kPressureWhenFull + 1);
 
   // Only between two sheddings is the group sure to have had all the work that it could take.
   const auto served_after = [&](auto shedding) {
-    const Period sum = sum_of({shedding + 1, recent_.end()});
-    return per_s(sum.served, sum.length);
+    const Period since = sum_of({shedding + 1, recent_.end()});
+    return per_s(since.served, since.length);
   };
   const auto first = std::ranges::find(recent_, true, &Period::shed);
   if (period.shed && pressure_ >= kPressureWhenFull) {
     const auto last = std::ranges::find(recent_.rbegin() + 1, recent_.rend(), true, &Period::shed);
     measure(served_after(last.base() - 1), served_after(first), /*shed=*/true);
   } else if (first == recent_.end() && recent_.front().length > 0us) {
-    const Period sum = sum_of(recent_);
     if (sum.processor * kHeadroom > sum.length) {
       const double most = per_s(sum.served, sum.processor);
       measure(most, most, /*shed=*/false);
@@ -86,9 +89,12 @@ void Gauge::follow(const Period& period) {
 
 api::Capacity Gauge::read() const {
   if (limit_ == 0) return {.carried = static_cast<uint64_t>(carried_)};
-  const double doubt = kLeastDoubt * limit_ + 2 * std::sqrt(variance_ / averaged_);
+  const double error = kLeastDoubt * limit_ + 2 * std::sqrt(variance_ / averaged_);
+  // A limit is measured only while the group sheds, which on busy hosts is only in its bad spells.
+  // So it may be as high as what the group served shortly before.
+  const double doubt = std::max(std::min(error, limit_ / 2), served_before_ - limit_);
   return {.limit = static_cast<uint64_t>(limit_),
-          .doubt = static_cast<uint64_t>(std::min(doubt, limit_ / 2)),
+          .doubt = static_cast<uint64_t>(doubt),
           .has_shed = has_shed_,
           .age_s = static_cast<uint64_t>(age_ / 1s),
           .carried = static_cast<uint64_t>(carried_)};

@@ -32,15 +32,20 @@ class Gauge {
 
  private:
   static constexpr size_t kRecent = 8;
+  // A busy host slows a group for up to about so many periods at a time.
+  static constexpr size_t kSpell = 32;
 
   // Takes the limit as the latest period shows it, and as all the recent ones do.
   void measure(double latest, double lately, bool shed);
 
   std::array<Period, kRecent> recent_{};  // The newest is last.
+  // What it served over the recent periods, as of each of the last ones. The newest is last.
+  std::array<double, kSpell> served_{};
   int pressure_ = 0;
   double limit_ = 0;
   double variance_ = 0;  // Of the periods that it is the mean of.
   int averaged_ = 0;
+  double served_before_ = 0;  // The most of `served_`, when the limit was last measured.
   bool has_shed_ = false;
   Duration age_{};
   double carried_ = 0;
