@@ -34,6 +34,8 @@ Nearly any change can end such a wait: a purchase, a block, or an entry that lea
 So its scope keeps its bid, and is looked at in every round until the neighbouring holds end. That cost grows with the venue's sections, and not with the list. It was not timed.
 
 The product, the checker's model and the reference in `list_model_test` each find awaited seats in another way, and agreed at their first meeting. The simulator's shoppers now have the bot, with both tricks.
+With it, seeds 1 to 2,500 of `--lists` passed, and so did the 2,000 of the first 20,000 that step the clocks.
+`drawn-onsale.toml` passed once under `chaos`, with 30 faults and payments stopped for 9 s, at 8,000 a second on two cores, where the generator fell behind. Bots had 6.98% of the entries, 7.72% of the draw and 7.89% of the seats.
 
 ## Offers in a whole group
 
