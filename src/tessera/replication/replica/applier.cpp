@@ -10,15 +10,6 @@ namespace {
 constexpr size_t kMaxBatches = 8;
 constexpr size_t kBatchBytes = 64 * kKiB;
 constexpr uint64_t kMaxUnsyncedBytes = 48 * kMiB;
-// Bounds the replay after a restart when the log fills slowly.
-constexpr Duration kCheckpointPeriod = 10s;
-// Keeps the log going round in a few files. A write cache below the file system absorbs blocks that
-// are written again and again, but only if they all fit.
-constexpr uint64_t kUsualCheckpointBytes = 192 * kMiB;
-// Each checkpoint writes the busy events' pages again, so a rush may use more of the log.
-constexpr Duration kLeastCheckpointGap = 3s;
-// Bounds the results that the service holds in memory when requests are tiny.
-constexpr uint64_t kCheckpointRequests = 1'000'000;
 // A small budget may hold less than the shortest round of a snapshot, and must not keep a peer from
 // ever catching up.
 constexpr Duration kLongLag = 5s;
@@ -95,8 +86,7 @@ Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Po
       dispatched_(checkpoint),
       applied_(checkpoint.index),
       checkpointed_(checkpoint.index),
-      trimmed_for_(std::min(log.base(), checkpoint.index)),
-      checkpoint_began_(context.now) {
+      trimmed_for_(std::min(log.base(), checkpoint.index)) {
   on_state_loaded();
 }
 
@@ -211,28 +201,18 @@ bool Applier::peer_needs_checkpoint() const {
   return false;
 }
 
-bool Applier::checkpoint_due() const {
+bool Applier::checkpoint_due() {
   if (checkpointing_ || installing_ || dispatched_.index <= checkpointed_) return false;
   if (context_.in_doubt) return false;  // So a restart can still undo a fault in memory.
   const uint64_t used = disk_.usage().used_bytes;
-  const uint64_t budget = context_.settings.log_bytes;
-  // Each replica keeps its own rhythm, so that a majority seldom writes checkpoints at once.
-  // A rush finds them all in step, so they also spread its first ones over most of a period.
-  const auto own = [this](uint64_t period) {
-    return period - period / (in_step_ ? context_.size() + 1 : 16) * context_.id;
-  };
-  const bool recent = context_.now < checkpoint_began_ + kLeastCheckpointGap;
-  const uint64_t enough = recent ? budget / 2 : std::min(budget / 2, kUsualCheckpointBytes);
-  return hollow_budget_ || peer_needs_checkpoint() ||
-         (used >= own(enough) && used >= used_after_trim_ + enough / 4) ||
-         (used >= nearly_all(budget) && !past_solid()) ||
-         context_.counters.requests_applied >= requests_at_checkpoint_ + own(kCheckpointRequests) ||
-         !waiting_for_checkpoint_.empty() || context_.now >= checkpoint_began_ + kCheckpointPeriod;
+  return rhythm_.is_due(used) || hollow_budget_ || peer_needs_checkpoint() ||
+         (used >= nearly_all(context_.settings.log_bytes) && !past_solid()) ||
+         !waiting_for_checkpoint_.empty();
 }
 
 void Applier::on_checkpoint(Index index) {
   checkpointed_ = index;
-  used_after_trim_ = disk_.usage().used_bytes;
+  rhythm_.on_trimmed(disk_.usage().used_bytes);
   trim_log();
 }
 
@@ -257,7 +237,7 @@ void Applier::trim_log() {
   log_.save_solid();
   // The checkpoint's own entry stays, so that recovery can tell that the log follows on from it.
   disk_.trim(checkpointed_ - 1);
-  used_after_trim_ = disk_.usage().used_bytes;
+  rhythm_.on_trimmed(disk_.usage().used_bytes);
 }
 
 void Applier::when_checkpointed(std::function<void()> durable) {
@@ -337,7 +317,7 @@ void Applier::forget_entries() {
 
 void Applier::poll() {
   if (hollow_budget_) hollow_budget_->poll();
-  disk_pace_.poll(disk_.usage(), checkpointing_ ? context_.now - checkpoint_began_ : 0us);
+  disk_pace_.poll(disk_.usage(), checkpointing_ ? context_.now - rhythm_.began() : 0us);
   read_ahead();
   dispatch();
   trim_log();
@@ -345,9 +325,7 @@ void Applier::poll() {
   if (checkpoint_due()) {
     checkpointing_ = true;
     log_.save_solid();
-    requests_at_checkpoint_ = context_.counters.requests_applied;
-    in_step_ = context_.now >= checkpoint_began_ + kCheckpointPeriod;
-    checkpoint_began_ = context_.now;
+    rhythm_.on_began();
     machine_.checkpoint(encode_meta(dispatched_), [this, index = dispatched_.index] {
       checkpointing_ = false;
       ++context_.counters.checkpoints;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/replication/pace/disk.h"
+#include "tessera/replication/pace/rhythm.h"
 #include "tessera/replication/replica/agreement.h"
 #include "tessera/replication/replica/eraser.h"
 #include "tessera/replication/replica/hollow_budget.h"
@@ -48,7 +49,7 @@ class Applier {
   void read_ahead();
   void on_applied(std::vector<replies::AppliedEntry> entries);
   [[nodiscard]] bool peer_needs_checkpoint() const;
-  [[nodiscard]] bool checkpoint_due() const;
+  [[nodiscard]] bool checkpoint_due();
   void on_checkpoint(Index index);
   // The log is not trimmed then, since a third whole copy may have to come from it. It grows no
   // faster than that of the hollow replica which lets it commit.
@@ -81,10 +82,7 @@ class Applier {
   Instant last_lag_ = Instant::min();
   Index checkpointed_;
   Index trimmed_for_;  // The checkpoint behind which the log was last trimmed.
-  Instant checkpoint_began_;
-  uint64_t requests_at_checkpoint_ = 0;
-  uint64_t used_after_trim_ = 0;
-  bool in_step_ = true;  // The load did not cause the last checkpoint.
+  pace::Rhythm rhythm_{context_};
   bool checkpointing_ = false;
   bool installing_ = false;
   pace::Disk disk_pace_{context_, roster_};
