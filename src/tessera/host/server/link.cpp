@@ -28,6 +28,9 @@ constexpr Duration kWarningGap = 10s;
 constexpr double kSharedAbove = 0.9;
 constexpr double kAloneBelow = 1.1;
 constexpr Duration kWeighingGap = 20ms;
+// A hiccup of a few milliseconds fills one weighing. A thread that starts often waits for a core
+// while the socket fills, so to start it for a hiccup would stall the replica for much longer.
+constexpr int kWeighingsToChange = 3;
 // With fewer, it would only take turns with the threads that it feeds.
 constexpr unsigned kLeastCoresToShare = 4;
 
@@ -157,7 +160,11 @@ void Link::share_reading(Instant now) {
   // An injected loss is of single datagrams, which a bundle would hide.
   const bool may = may_share_ && bound_ && !(faults_ && faults_->loses_arrivals());
   const bool shares = reader_.fd() >= 0;
-  may&& cores > (shares ? kAloneBelow : kSharedAbove) ? reader_.start() : reader_.stop();
+  const bool should = may && cores > (shares ? kAloneBelow : kSharedAbove);
+  weighings_against_ = should == shares ? 0 : weighings_against_ + 1;
+  if (may && weighings_against_ < kWeighingsToChange) return;
+  weighings_against_ = 0;
+  should ? reader_.start() : reader_.stop();
 }
 
 void Link::warn_of(const net::Stranger& stranger) {

@@ -90,8 +90,9 @@ class Link final : public Network {
   net::Endpoint control_;
   reader::Thread reader_;  // For `data_`.
   bool may_share_;
-  Instant weighed_;        // When share_reading last looked,
-  Duration had_worked_{};  // and the processor time of both threads by then.
+  Instant weighed_;            // When share_reading last looked,
+  Duration had_worked_{};      // and the processor time of both threads by then.
+  int weighings_against_ = 0;  // In a row, that spoke against the present way of reading.
   bool deep_buffer_;
   net::Recent<std::pair<Run, bool>, Address> clients_;
   std::vector<Address> peers_;
