@@ -124,6 +124,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 |---|---|
 | How to move and seal datagrams | [udp-path](udp-path.md) |
 | What spoilt the first second, when a second thread reads, and how short the gaps get | [first-second-and-reader](first-second-and-reader.md) |
+| Why five groups on one machine were void, and what stalled the keepers | [checkpoints-in-step](checkpoints-in-step.md) |
 | What a byte costs from the socket to the disk, and why the mark stays on its path | [one-pass](one-pass.md), [bytes-and-wake-ups](bytes-and-wake-ups.md) |
 | When to resolve names, and where answers leave from | [names-and-addresses](names-and-addresses.md) |
 | How to find a path's size | [narrow-paths](narrow-paths.md) |
