@@ -133,7 +133,7 @@ void Whereabouts::update_binding() try {
   spdlog::warn("{}", error.what());
 }
 
-// The table in docs/hosts.md, for a name with these addresses.
+// Where to listen, for a name with these addresses. See "Names" in docs/hosts.md.
 std::optional<Binding> Whereabouts::find_binding(const std::vector<uint32_t>& ips) {
   const std::optional<uint32_t> fixed =
       options_.listen_ip ? options_.listen_ip : config::parse_name(name_).ip;
