@@ -138,3 +138,10 @@ A short trial comes first, and lowers the rate to 150,000 if a restart takes ove
 - The check passes.
 - No replica's resident memory passes 7 GiB. It has levelled off if the peak of replica 4, which is never restarted, is at most 5% higher in the last ten minutes than in minutes 31 to 40.
 - The median second's p99 in the last ten minutes is at most 1.2 times that of the first ten, as in `scripts/bench-hour`. The p99 over all calls is given too, though it mostly measures the faults.
+
+### The trial, and what it changed
+
+Other runs had just found larger virtual machines more disturbed, so the replicas got 6 cores and the three load machines 7.
+In 170 s at 200,000 a second, four replicas were killed at once. Three were ready 1.4 to 1.6 s after their start, where the first attempt's took 5 to 38 s. The fourth took 13.7 s, on a host that withheld half of its processor time.
+The hosts withheld 1 to 56% of a machine's time, and 8.4% of the calls were shed, also between the faults. Replacing the three worst machines only moved the disturbance to another.
+**So the hour runs at 150,000 a second,** although no restart took 20 s. The bounds stay. The build is bf487e24.
