@@ -208,6 +208,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Those for 0.4.0, and where the refused work is kept | [independent-check-21](independent-check-21.md), [independent-check-22](independent-check-22.md), [independent-check-23](independent-check-23.md), [independent-check-24](independent-check-24.md) | |
 | Where the features of 0.5.0 meet the fixes of 0.4.0 | [independent-check-25](independent-check-25.md) | |
 | `replace` and `recover`, from the manual | [independent-check-26](independent-check-26.md) | |
+| The promises of 0.5.0, and how each was checked | [outside-check-of-0.5.0](outside-check-of-0.5.0.md) | |
 
 [A first use from the manual alone](newcomer.md) tried the features of fc98a52f.
 
