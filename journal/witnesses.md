@@ -65,5 +65,7 @@ A charter that reached one machine and was then passed over is higher than the n
 - **15.** A lossy build records the losses that the other groups testify to, so its settler's steps are refused by the machines that those left out. If no machine that knows answers, it can still settle with them. The seeds used to stop old machines once every group had had a loss, and now do so only then.
 - **88.** Group 0's loss keeps the ranges of IDs that earlier ones skipped. They are taken from the recovered state, and not merged between histories: a later log may list reservations that an earlier loss skipped.
 - **89.** An unsettled group's record is from before the bars. If it names a sound group that knows less, that group has lost the event, and the trail ends with the record.
+- **Its mirror,** which loss seed 300697 found. An event's birthplace loses the creation and settles, and then a log turns up in which the event has arrived elsewhere. The birthplace denied it to callers, and could have created it again.
+  The settler now gives such a group a forwarding record first. If the event has been created there meanwhile, that step is refused, and the next round keeps the new one.
 - **90.** Every settler reads the digests, and lists again an event that stands still in its own group or is revived.
 - **85, 76, 86 and 12** have other causes, and stay.

@@ -376,6 +376,22 @@ TEST_F(Settlements, ALogThatTurnsUpLaterAndPointsToAGroupWhichLostTheEventReport
   EXPECT_EQ(ask(event, api::ReadSeatMap{}), api::Result{Status::kEventArchived});
 }
 
+TEST_F(Settlements, ALogThatTurnsUpLaterTellsABirthplaceWhichHasLostTheEvent) {
+  create_in(1, "play");
+  const std::array remains = {cluster_.save(0), cluster_.save(1), cluster_.save(2)};
+  const api::EventId event = create_in(1);
+  move(event, 2);
+  buy(event, 0);
+  const Cluster::Remains later = cluster_.save(2);
+  for (const Cluster::Remains& left : remains) lose(left);
+  for (const GroupId group : {0, 1, 2}) await_settlement(group);
+  recover(later);
+  EXPECT_EQ(
+      std::get<api::Located>(ask(api::group_scope(1), api::Locate{{event}})).places.at(0).group, 2);
+  EXPECT_TRUE(is_sold(event, 0));
+  move(event, 1);
+}
+
 TEST_F(Settlements, AnArchivedEventThatTheCatalogueLostComesBackListed) {
   create_in(1, "play");
   const Cluster::Remains catalogue = cluster_.save(0);

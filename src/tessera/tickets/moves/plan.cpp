@@ -70,6 +70,7 @@ class Planner {
     if (place->copy != nullptr && !place->archived &&
         (place->revival != nullptr || place->group == own_))
       compare_with_catalogue(events, *place);
+    remind_birthplace(stakes, *place);
     redirect(stakes, *place);
     // Otherwise group 0's own settler will see what this one has done.
     if (own_ == api::kHeir || !is_unsettled(api::kHeir)) relist(events, *place);
@@ -216,6 +217,17 @@ class Planner {
       if (place.revival == nullptr) place = revive(events.front(), copy->group, false);
       place.copy = copy;
       place.revival->paused.push_back(kept->event);
+    }
+  }
+
+  // Otherwise it would deny the event to callers, and create it a second time.
+  void remind_birthplace(Stakes stakes, const Place& place) {
+    const api::EventId event = stakes.front().event;
+    const GroupId birthplace = api::group_of(event);
+    const Survey::Member there = member(birthplace).value_or(Survey::Member{.closed = true});
+    if (place.group == own_ && place.copy != nullptr && there == Survey::Member{} &&
+        stake_of(stakes, birthplace) == nullptr) {
+      plan_.reminders[birthplace].push_back({event, own_, plan_.epoch, place.entered});
     }
   }
 

@@ -30,6 +30,8 @@ struct Survey {
 // The steps to take, in this order.
 struct Plan {
   std::vector<api::Finding> findings;
+  // For birthplaces that have lost these events, and settled before this group's log turned up.
+  std::map<GroupId, std::vector<Redirection>> reminders;
   std::map<GroupId, std::vector<Revival>> revivals;
   std::vector<Redirection> redirections;
   std::vector<Relisting> relistings;

@@ -142,6 +142,8 @@ void Settler::rule() {
   const auto add = [&](GroupId to, Step step) { round.steps.emplace_back(to, std::move(step)); };
   // The findings come first, since a later round cannot tell what this one has mended.
   in_pages(plan.findings, [&](auto page) { add(group_, Report{std::move(page)}); });
+  for (const auto& [birthplace, events] : plan.reminders)
+    in_pages(events, [&, to = birthplace](auto page) { add(to, Redirect{std::move(page)}); });
   for (const auto& [home, revivals] : plan.revivals)
     in_pages(revivals, [&, to = home](auto page) { add(to, Revive{plan.epoch, std::move(page)}); });
   in_pages(plan.redirections, [&](auto page) { add(group_, Redirect{std::move(page)}); });

@@ -132,14 +132,21 @@ api::StepTaken Settling::take(const Revive& step, Stamp stamp) {
 }
 
 api::StepTaken Settling::take(const Redirect& step, Stamp /*stamp*/) {
-  if (!holdings_.group.is_unsettled()) return {};
+  api::StepTaken taken;
   for (const auto [event, group, epoch, entered] : step.events) {
     const tenants::Tenants& tenants = holdings_.tenants;
+    // A group that sells takes this only as a birthplace, for an event of which it knows nothing.
+    if (!holdings_.group.is_unsettled() &&
+        (api::group_of(event) != holdings_.group.id() || tenants.record_of(event) != nullptr ||
+         tenants.is_live(event) || tenants.is_archived(event))) {
+      taken.problem = api::MoveProblem::kInterrupted;
+      continue;
+    }
     if (tenants.is_archived(event) || tenants.residence_of(event).epoch >= epoch) continue;
     holdings_.settle(event,
                      {.stay = Stay::kAway, .epoch = epoch, .peer = group, .entered = entered});
   }
-  return {};
+  return taken;
 }
 
 api::StepTaken Settling::take(const Relist& step, Stamp /*stamp*/) {
