@@ -2,8 +2,8 @@
 
 **The problem.** [At 26fe230d](time-after-the-reader.md) five groups on one machine were valid only at 600,000 a second, which looked like a regression. Keepers stalled for 10 to 20 ms, and the first second of `rush.toml` seemed to have doubled. None of that was traced.
 
-**The result.** Two causes are mended: all replicas saved their checkpoints at once, and a hiccup started the reader. On a quiet host five groups then answered 1,000,000 a second in a valid run, at a p99 of 26 ms.
-**A request takes as much processor time as before, and every target of speed is still missed.**
+**The result.** Two causes are mended: all replicas saved their checkpoints at once, and a hiccup started the reader. On a quiet host five groups then answered 1,000,000 a second in one valid run, at a p99 of 26 ms. Six more were void, on hosts that withheld 1.3 cores or more.
+**A request takes no less processor time than before, and every target of speed is still missed.**
 
 Figures are from 32-core AMD Zen 3 virtual machines that ran nothing else. Five groups have their logs in memory, large datagrams and 17 threads in the generator. One group has 400,000 a second, one disk, 48 clients and 1,472-byte datagrams.
 Runs took 4 to 8 s, and all passed their check. Waits are in ms. *Steal* is the cores that the host withheld. A machine's first run touches its memory for the first time, and was thrown away unless it is marked.
@@ -48,10 +48,11 @@ The load began 2 s after the start, so all 25 saved at 1 s and again at 4 s. A r
 ## The keepers' stalls
 
 A scratch build logged long turns, syncs, repairs and waits for keepers. In four runs of one group there were two kinds of stall.
-In one the disk takes 7 to 14 ms for a write and its sync. In the other one turn takes 5 ms, the reader starts, and 200 to 800 bodies are then fetched from peers and take up to 40 ms. Three runs of 8 s had eight such storms.
+In one the disk takes 7 to 14 ms for a write and its sync. In the other one turn takes 5 ms, the reader starts, and 200 to 800 bodies are then fetched from peers and take up to 40 ms. Three runs of 8 s had five such storms. What makes that first turn long is not known. Some came near a checkpoint's end.
 
 A thread that is 72% busy passes 90% for 20 ms after any hiccup of 4 ms. The reader then takes the socket over, and entries overtake their bodies. We suspect that it first waits for the core of the thread that woke it, but did not show that.
 It now starts, and stops, only after three weighings in a row. A rush past one thread's capacity gets it 40 ms later.
+In the one run that was traced since, at 400,000, it never started. That run's disk stalled, and its bursts of slow repairs had up to 185 bodies. The gain in the p99 is within the hosts' noise.
 
 ## Both changes, in turn with 66795804
 
@@ -66,6 +67,9 @@ This host was noisy, and the older build ran first in each round. **Only the val
 | At 600,000, once: steal; p50; p99 | 2.0; 24; 68 | 0.4; 15; 43 |
 | `one-show.toml` at 1,500,000, once, void: steal; thousands answered | 3.7; 1,146 | 1.9; 1,246 |
 | `rush.toml`, once: the first second's p99 | 45 | 32 |
+
+A last machine ran only the new build. With a steal of 1.3, 2.5 and 2.1, five groups answered all of 1,000,000 at a p50 of 17 to 19 and a p99 of 141, 90 and 67, all void.
+With 0.2, 0.5 and 1.2, one group had a p50 of 6.1, 7.6 and 9.9, and a p99 of 13.5, 18 and 21. A replica took 3.8 to 4.0 µs, and the benchmark 10.2 to 10.4.
 
 The first second of `rush.toml` had 35 to 41 ms in four runs of 2 s, with or without the reader and the shorter gaps, and 74 in one of 8 s. That one had bursts of turns of 8 ms at 0.7 and 1.8 s, which are **still untraced**.
 
@@ -92,4 +96,3 @@ The first second of `rush.toml` had 35 to 41 ms in four runs of 2 s, with or wit
 
 - **That the shorter gaps or the reader had cost five groups their rate.** The older build was no better.
 - **That spreading the checkpoints by bytes had spread them.** Its test had a log so small that the least gap never applied.
-- **That forgetting old entries after a checkpoint made the stalls.** They did not come at checkpoints' ends.
