@@ -297,7 +297,7 @@ def settle_beside_machines_that_were_left_out(new_ones_lend: bool) -> None:
     cluster.stop(*group_1)
     stop(*new)
     for machine in new:
-        shutil.rmtree(machine.home / "state")
+        shutil.rmtree(machine.home / "state", ignore_errors=True)  # It may have saved none yet.
         if new_ones_lend:
             machine.lend()
     for replica in group_1:
