@@ -66,6 +66,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | The pace, who is late, and what is no queue | [one-pace](one-pace.md) |
 | Five groups on separate machines | [five-groups](five-groups.md) |
 | What five and twenty groups did on separate machines, and how the balancer chased busy hosts | [full-size-of-0.5.0](full-size-of-0.5.0.md) |
+| How it compares with Aeron Cluster | [beside-aeron](beside-aeron.md) |
 | How a date leads to its series, and what a change does to an order | [series](series.md) |
 | Where the feed of orders keeps its records and its readers' places | [order-feed](order-feed.md) |
 | How a waiting list orders and offers, and how holds are frozen | [waiting-list](waiting-list.md) |
