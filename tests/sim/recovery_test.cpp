@@ -142,6 +142,21 @@ TEST_F(Recover, ThreeLostDisksNeedTheFlag) {
   site.expect_sales(old, expect_recovery({old, old, {}, true}, false));
 }
 
+TEST_F(Recover, ALossThatShowsOnlyAfterTheFencesIsToldAndGetsItsOwnCharter) {
+  site.start(next);
+  const Recovering& command = until_it_says({old, next, {}, true}, "Fencing");
+  cut_power({3, 4});
+  site.await(command);
+  ASSERT_TRUE(command.outcome) << command.refusal;
+  EXPECT_TRUE(reached("loss shows after the fences"));
+  EXPECT_FALSE(command.was_lossless());
+  const Generation generation = command.outcome->generation;
+  EXPECT_EQ(site.books.floor_of(generation), generation);
+  // Only a number from the clock outranks whatever the two missing machines may yet found.
+  EXPECT_GT(number(generation) >> 32, 0);
+  site.expect_sales(next, generation);
+}
+
 TEST_F(Recover, CopiesSupplyALogButNeverCount) {
   cut_power({0, 1, 2, 3, 4});
   for (Ip ip = 0; ip < 5; ++ip) site.host(next[ip], next).put_data(site.host(ip).image());
