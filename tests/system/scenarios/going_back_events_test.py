@@ -19,9 +19,15 @@ def with_gala_in_group_0(groups=2):
         for group in range(1, groups):
             cluster.start(group, machine.place)
     bring_up(*old)
-    cluster.wait_ready()
+    # A group is no witness to a recovery until group 0 has accepted it.
+    eventually(lambda: all_are_accepted(cluster), "all groups")
     create(cluster, "gala", group=0)
     return cluster, old
+
+
+def all_are_accepted(cluster: Cluster) -> bool:
+    done = cluster("status", check=False)
+    return done.returncode == 0 and "waiting" not in done.stdout
 
 
 def create(cluster, name, group):
@@ -113,7 +119,7 @@ def test_the_group_sells_nothing_until_a_silent_one_has_answered():
     recovering.kill()
     for replica in range(3):
         cluster.start(1, replica)
-    recover(cluster, places_of(old), "--accept-loss")
+    recover(cluster, places_of(old), "--accept-loss", "--group-count", 2)
     promise_the_sale(cluster)
 
 
