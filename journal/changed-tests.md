@@ -517,3 +517,30 @@ No fault test lost a fault, a limit or a seed.
 | `Meter`, `BacklogTest`, `Movers`, the gateway's harness and browser, the fixture of results | They follow the code, with the same assertions |
 
 ASan leaves out the new `UnequalGroups` scripts, and no older test.
+
+## After 66795804: witnesses, awaited places, a swamped gateway and a shorter CI
+
+A second reader (a model), who wrote none of these changes, read the diff of the tests, the checker, CI and the product up to 04991f62.
+No test lost a fault, a limit or a seed. Each new test asserts something.
+
+| Test | Verdict |
+|---|---|
+| `RecoverySeeds` | The same seeds and limits, with three more checks, but each seed plays another history. **Gossip is thinner:** other groups pass it on in 15% of the seeds, where it was 50%. The new check of rank excuses any seed in which an `--accept-loss` was refused or cut short |
+| `ListSeeds` | Harsher, with a bot. **The pinned seeds 7468 and 16715 may no longer tell their story.** `AMoveTakesATail...` scripts that bug |
+| `CommitWatch.IsExpectedToFlag...`, deleted | Its story is kept in `HoldTime`, with the same 7 s, and now asserts the deadline that a caller reads |
+| `LossSeeds`, the checker's excuse for older formats | Stricter. Old machines are stopped less often, and an event that has answered in format 6 may not go back |
+| Known issues 87 to 90 and 101 | Rightly turned round, with the same faults. The fixture of 87 now logs the claim itself, so only the scenarios show that `add-group` does |
+| `Overload` | Stricter: the floor is 80% again. Its model never has more than one unread connection for HTTP/2 or batches, so no test swamps a thread with those |
+| Calls of `recover --accept-loss` | They gain the true `--group-count`, and assert the same. Its absence has tests of its own |
+| CI | It runs and lints all that it did. TSan had never run the three programs that it no longer builds. ASan's programs now contain the idle hooks, so only the stages `test` and `tsan` run the program without them. Under ASan the gateway recycles no memory, so only TSan watches its spares |
+
+### Earlier changes that had no second reader
+
+| Test | Verdict |
+|---|---|
+| `unfinished_move_test`, `blind_guards_test`, deleted with `vacate` | Their stories are in `moved`, `going_back`, `short_copies`, `vouch` and `wrong_directory`, and three expected failures now must pass. **Slightly weaker:** no scenario has a lone copy join a leader while a peer is dead, which only `LeftBehind` does. The advice to a vacated copy went with the command |
+| `previous_imports_test` | As strict. Eight stories moved to `older_imports_test` with their assertions, and start from folders that 0.3.0 left. Only retries through a running 0.3.0 are gone |
+| The simulator's `node.cpp` | It calls the real `vouch`, and only the newest proof counts. The check that a vouch falls only for a missing stay went with that rule. A move now counts as a lost disk, as judged above |
+| `sim/left_behind_test.cpp` | The faults and the promise that no seat is sold twice are kept, here or in `RecoveredCopies`. Its tests of power cuts still assert only readiness |
+| The runbooks' `moves.py` and `manual.py` | Retold with `recover`, which must report no loss after a move and may be cut short. The buyers' check is the same. **Fewer faults in one place:** `vouch` was killed after a counted number of syncs, and `recover` is killed only after a drawn time. Starts still are, by count |
+| From 64ae7174 to 66795804 | Only additions, and `installed.py` is strict again: the client sees `h11` and no other package of the system |
