@@ -119,8 +119,10 @@ class Machine:
         """Returns a new machine with a copy of the data, and lists it in the operator's file."""
         new = Machine(self.cluster, self.place, site, f"copy-of-{self.name}")
         shutil.copytree(self.data, new.data)
-        file = self.cluster.file
-        file.write_text(file.read_text().replace(self.address, new.address))
+        # A replica that is starting must not find the file empty.
+        draft = self.cluster.folder / "draft"
+        draft.write_text(self.cluster.file.read_text().replace(self.address, new.address))
+        draft.rename(self.cluster.file)
         new.get_file()
         return new
 
