@@ -544,3 +544,13 @@ No test lost a fault, a limit or a seed. Each new test asserts something.
 | `sim/left_behind_test.cpp` | The faults and the promise that no seat is sold twice are kept, here or in `RecoveredCopies`. Its tests of power cuts still assert only readiness |
 | The runbooks' `moves.py` and `manual.py` | Retold with `recover`, which must report no loss after a move and may be cut short. The buyers' check is the same. **Fewer faults in one place:** `vouch` was killed after a counted number of syncs, and `recover` is killed only after a drawn time. Starts still are, by count |
 | From 64ae7174 to 66795804 | Only additions, and `installed.py` is strict again: the client sees `h11` and no other package of the system |
+
+### Chance failures in `going_back_events`
+
+The same reader mended these, and nobody else has read the changes. Faults, limits and assertions are the same.
+
+| Cause | Mend |
+|---|---|
+| `a_group_does_not_settle...` failed 4 times in 121 on crowded cores: the last replica to start exited with 1. `Machine.copy` rewrote the cluster file in place. With that write held open for 50 ms, the same replica found the file empty and exited so | The file is replaced in one step. It then passed 66 times of 66 |
+| A group that group 0 has yet to accept is no witness, and the scenarios did not wait for that. One run found group 1 still waiting, though none failed | They wait for it |
+| A repeated `recover` that meets an election would ask for `--group-count`. That is from reading | It passes the true count |
