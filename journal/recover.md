@@ -25,7 +25,7 @@ Three would fail: C, D and E confirm a sale, C is rolled back, and A, B and C ar
 
 **With a rollback after it.** That machine and the one that was never fenced are two, and no quorum. A rollback of the data alone, or of the mark alone, leaves the other copy of the fence.
 
-**During a change of members.** Votes are counted by the candidate's own members, so the same argument applies. A vacant place counts for nothing, since the missing machines may have filled it.
+**During a change of members.** Votes are counted by the candidate's own members, so the same argument applies. A vacant place counts for nothing, since the missing machines may have filled it. [Below](#a-second-command-that-came-too-soon) is one exception.
 
 **Cut short.** The earlier try has left a charter on its holders. Its generation may have been founded, so the repeat needs four of that charter's places too.
 A place counts there if it is vacant, or if its directory is now fenced without having founded. A generation with at most two founders has never elected anyone, so no vacancy was filled.
@@ -93,6 +93,28 @@ An outside tester (a model) followed the runbooks, and was misled in these ways.
 | With no addresses and an old cluster file, it moved a healthy group back to replaced machines | The file's names were taken for the operator's wish | It refuses names that the best log's members have left, unless they are given |
 | 60 s of silence in 6 of 15 recoveries with random restarts | It waited for founders that had restarted, and so could never found | It starts again once the answers show that |
 | A lender listened at its predecessor's address | `--lend` had no `--name` | It has, and prints its address |
+
+## A second command that came too soon
+
+The same tester founded a generation on three machines, with two vacancies, and started a second command meanwhile. That one waited 2 s for a silent name, judged by the answers from before, and fenced a generation that sold.
+No sale was lost, but only `--accept-loss` brought the group back. There were three causes.
+
+| Cause | Repair |
+|---|---|
+| The survey was stale | After waiting for silent names it asks the others again. That only narrows the race, so the next two make losing it harmless |
+| Each vacancy was a missing fence, so three founders could never be enough | While the best log has the founding members, all vacancies are one missing fence |
+| The second charter named founders by incarnations that had since founded the first. Nobody could show that they had never founded the second too | A founder's incarnation is now the earlier one XOR a hash of generation and name, so the count can undo one founding |
+
+**Why one.** Until a change of members commits, every log has the founders and at most one newcomer. So each quorum has two of the three founders, and one of those is honest.
+It would have a committed change, and so would the best log. That has none, so none has committed, and no second place was filled. The same quorums put every sale in the best log, and two honest fences end them.
+
+**Not if the members have changed.** Two emptied places have former voters, which may still run on an older log and make a quorum with a machine that was rolled back. Probation may rule that out, but nobody has shown it, so each stays a gap.
+**Nor in a group of three,** where one founder and a newcomer are a quorum. There the race is still known issue 111. In both cases the refusal now says that only a leader can fill a place.
+
+3,000 of the usual seeds pass, but they seldom leave two places vacant. So the seeds were changed for one run, to found on three, cut a founder off just as the first newcomer gets its vote, and roll another back.
+1,500 of those pass, and 672 use the new count. Counting no vacancy at all lost a sale in 5 of the first 124. Two blunter versions never noticed that bug: they cut too late, or a peer's receipt exposed the rollback.
+
+Rejected: a fence that a replica refuses if the survey has missed its generation. The lenders would still take the stale charter, and the next command would have to count it.
 
 ## A minute for 1 GB
 

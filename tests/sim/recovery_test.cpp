@@ -5,6 +5,7 @@
 #include "sim/harness/hooks.h"
 #include "sim/recovery/recovery_seed.h"
 #include "sim/recovery/site.h"
+#include "tessera/replication/recovery/count.h"
 
 namespace tessera::sim {
 namespace {
@@ -13,6 +14,7 @@ using testing::HasSubstr;
 
 class Recover : public testing::Test {
  protected:
+  explicit Recover(size_t places = 5) : site(1, places) {}
   void SetUp() override { reached_marks().clear(); }
   static bool reached(std::string_view mark) { return reached_marks().contains(mark); }
 
@@ -44,6 +46,21 @@ class Recover : public testing::Test {
     return command;
   }
 
+  // Two commands with that plan. The second has made its survey when the first founds, and its
+  // fences arrive only once that generation sells. Returns the second.
+  Recovering& fence_after_a_stale_survey(const recovery::Plan& plan, const Site::Names& founders) {
+    Recovering& first = until_it_says(plan, "Starting the new");
+    first.side = 1;
+    Recovering& second = until_it_says(plan, "Fencing");
+    second.side = 1;
+    first.side = 0;
+    site.await(first);
+    if (!first.outcome) throw std::runtime_error(first.refusal);
+    site.expect_sales(founders, first.outcome->generation);
+    second.side = 0;
+    return second;
+  }
+
   Generation expect_recovery(const recovery::Plan& plan, bool lossless, int side = 0) {
     const Recovering& command = site.recover(plan, side);
     if (!command.outcome) throw std::runtime_error(command.refusal);
@@ -55,7 +72,7 @@ class Recover : public testing::Test {
     site.expect_sales(plan.names, expect_recovery(plan, true));
   }
 
-  Site site{1, 5};
+  Site site;
   const Site::Names old = site.names(0);
   const Site::Names next = site.names(1);
   const Site::Names third = site.names(2);
@@ -393,6 +410,139 @@ TEST_F(Recover, AnOldFileDoesNotLeadBackToAnOldGeneration) {
   EXPECT_THAT(site.recover({old, third}).refusal, HasSubstr("--accept-loss"));
   site.mend();
   expect_no_loss({old, third});
+}
+
+// The least that the runbook asks for: four machines are fenced, and three of them found.
+class RecoverWithVacancies : public Recover {
+ protected:
+  RecoverWithVacancies() { cut_power({4}); }
+
+  void found() { site.expect_sales(founders, expect_recovery({old, names}, true)); }
+  void expect_no_loss_with_all_five() {
+    site.start(names);
+    site.run_for(2s);
+    const Recovering& repeat = site.recover({old, names});
+    ASSERT_TRUE(repeat.was_lossless()) << repeat.refusal;
+    site.expect_sales(names, repeat.outcome->generation);
+  }
+
+  const Site::Names founders{"0", "1", "2"};
+  const Site::Names names{"0", "1", "2", "13", "14"};
+};
+
+TEST_F(RecoverWithVacancies, AGenerationThatBeginsDuringTheSurveyIsLeftAlone) {
+  Recovering& first = until_it_says({old, names}, "Starting the new");
+  first.side = 1;
+  site.run_for(300ms);
+  const Recovering& second = site.begin({.plan = {old, names}});
+  site.run_for(20ms);
+  first.side = 0;
+  site.await(first);
+  site.await(second);
+  ASSERT_TRUE(first.outcome) << first.refusal;
+  ASSERT_TRUE(second.outcome) << second.refusal;
+  EXPECT_FALSE(second.outcome->founded);
+  site.expect_sales(founders, first.outcome->generation);
+}
+
+TEST_F(RecoverWithVacancies, OneThatIsFencedAllTheSameLosesNothing) {
+  const Recovering& second = fence_after_a_stale_survey({old, names}, founders);
+  site.await(second);
+  ASSERT_TRUE(second.was_lossless()) << second.refusal;
+  site.expect_sales(founders, second.outcome->generation);
+}
+
+TEST_F(RecoverWithVacancies, NorIfThatCommandIsCutShortAndLeavesItsStaleCharter) {
+  Recovering& second = fence_after_a_stale_survey({old, names}, founders);
+  site.run_until("the fences", 2s, [&] { return replicas_running(0) == 0; });
+  second.fiber.reset();
+  expect_no_loss_with_all_five();
+}
+
+TEST_F(RecoverWithVacancies, EveryFounderIsNeeded) {
+  found();
+  cut_power({2});
+  site.start(third);
+  EXPECT_THAT(site.recover({names, third}).refusal, HasSubstr("Start those machines"));
+  site.host(2).start();
+  expect_no_loss({names, third});
+}
+
+// The two newcomers sell with one founder, which then forgets that they ever came.
+TEST_F(RecoverWithVacancies, ARollbackDoesNotHideThatTheyWereFilled) {
+  const Generation generation = expect_recovery({old, names}, true);
+  site.expect_sales(founders, generation);
+  const Host::Image image = site.host(2).image();
+  site.start(names);
+  site.expect_sales(names, generation);
+  set_side({2, 13, 14}, 1);
+  const uint64_t sales = site.books.sales(generation);
+  site.run_until("their sales", 5s, [&] { return site.books.sales(generation) >= sales + 5; });
+  site.host(2).roll_back(image);
+  set_side({2}, 0);
+  site.host(2).start();
+  site.start(third);
+  EXPECT_THAT(site.recover({names, third}).refusal, HasSubstr("--accept-loss"));
+}
+
+// The parameter is the milliseconds from the first command's fences to the second's start.
+class RecoverTwice : public RecoverWithVacancies, public testing::WithParamInterface<int> {};
+
+TEST_P(RecoverTwice, NeedsNoFlag) {
+  const Recovering& first = until_it_says({old, names}, "Fencing");
+  site.run_for(GetParam() * 1ms);
+  const Recovering& second = site.recover({old, names});
+  site.await(first);
+  EXPECT_TRUE(second.was_lossless()) << second.refusal;
+  expect_no_loss_with_all_five();
+}
+INSTANTIATE_TEST_SUITE_P(After, RecoverTwice, testing::Range(100, 1600, 150));
+
+// Their former voters may still run, on a log in which they vote.
+TEST(RecoverCount, PlacesThatWereEmptiedAfterTheFoundingAreEachAGap) {
+  recovery::LogSummary log{.last = Index{20}, .members = founding_membership(5)};
+  log.members.members[3] = log.members.members[4] = {};
+  log.members.since = log.history.lineage.founded = Index{10};
+  recovery::Answers answers;
+  for (const ReplicaId place : {0, 1, 2}) {
+    answers[std::to_string(place)] = {.place = place, .incarnation = Incarnation::kFounder};
+  }
+  EXPECT_EQ(recovery::find_gaps(answers, log, {}).size(), 0);
+  log.members.since = Index{15};
+  EXPECT_EQ(recovery::find_gaps(answers, log, {}).size(), 2);
+}
+
+// One founder and a newcomer are a quorum, so the other founder need not know of a filled place.
+class RecoverThree : public Recover {
+ protected:
+  RecoverThree() : Recover(3) {}
+
+  const Site::Names founders{"0", "1"};
+  const Site::Names names{"0", "1", "12"};
+};
+
+TEST_F(RecoverThree, AVacancyGetsAdviceThatHelps) {
+  const Generation generation = expect_recovery({old, names}, true);
+  site.expect_sales(founders, generation);
+  site.start(third);
+  EXPECT_THAT(site.recover({names, third}).refusal,
+              HasSubstr("start `tessera serve` at those places, and wait until they are ready"));
+  site.start(names);
+  site.expect_sales(names, generation);
+  expect_no_loss({names, third});
+}
+
+// A known issue, so this asserts the refusal.
+TEST_F(RecoverThree, KnownIssue111AFenceOnTwoFoundersThatSellCostsTheFlag) {
+  const Recovering& second = fence_after_a_stale_survey({old, names}, founders);
+  site.await(second);
+  EXPECT_THAT(second.refusal, HasSubstr("it is vacant"));
+  site.start(names);
+  EXPECT_THAT(site.recover({old, names}).refusal, HasSubstr("it is vacant"));
+  const Generation fenced = site.commands().front().outcome->generation;
+  const Generation generation = expect_recovery({old, names, {}, true}, false);
+  EXPECT_TRUE(site.books.has_kept_all(fenced, generation));
+  site.expect_sales(names, generation);
 }
 
 // The parameter is how many changes each disk makes within that step.

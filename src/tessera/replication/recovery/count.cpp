@@ -33,17 +33,25 @@ std::string doubt_about(const Holding& holder, const Answers& answers) {
   return {};
 }
 
+// Whether the holder is that voter, or the directory that was to become it and has not.
+bool stands_for(Incarnation voter, Generation generation, const std::string& name,
+                const Holding& holder) {
+  const Generation own = holder.lineage.generation;
+  if (own >= generation) return own == generation && holder.incarnation == voter;
+  // It may have founded another operator's generation between that survey and that fence.
+  const Incarnation before = founder_for(own, name, holder.incarnation);
+  return founder_for(generation, name, holder.incarnation) == voter ||
+         founder_for(generation, name, before) == voter;
+}
+
 // Why that voter is not shown to be fenced, or nothing. It is also as good as fenced if the
 // directory that was to become it has not, and now never will.
 std::string gap_at(ReplicaId place, Incarnation voter, Generation generation,
                    const Answers& answers) {
-  std::string gap = voter == Incarnation::kNone ? "it is vacant" : "its voter does not answer";
+  if (voter == Incarnation::kNone) return "it is vacant, and no machine can count for it";
+  std::string gap = "its voter does not answer";
   for (const auto& [name, holder] : answers) {
-    if (holder.place != place || holder.lineage.generation > generation) continue;
-    const Incarnation stands_for = holder.lineage.generation == generation
-                                       ? holder.incarnation
-                                       : founder_for(generation, name, holder.incarnation);
-    if (stands_for != voter) continue;
+    if (holder.place != place || !stands_for(voter, generation, name, holder)) continue;
     const std::string doubt = doubt_about(holder, answers);
     if (doubt.empty()) return {};
     gap = fmt::format("{} does not count, because {}", name, doubt);
@@ -51,13 +59,26 @@ std::string gap_at(ReplicaId place, Incarnation voter, Generation generation,
   return gap;
 }
 
-// A vacancy can be filled only after a commit. So it is as good as a fence if the fences are to
-// show that there has been none.
+// How many of that log's vacant places may have a voter, although the fences show that nothing
+// beyond the log has committed. The rest are as good as fenced.
+size_t doubtful_vacancies(const LogSummary& log) {
+  // A leader fills a place only after a commit.
+  if (!log.has_entries()) return 0;
+  const size_t vacant =
+      std::ranges::count(log.members.members, Incarnation::kNone, &Member::incarnation);
+  // It fills a second only once the first change has committed. But if the log has a change, the
+  // voters of earlier members may still run too.
+  const bool has_changed = log.members.since != log.history.lineage.founded;
+  return has_changed ? vacant : std::min<size_t>(vacant, 1);
+}
+
+// Only the first `doubtful` vacant places are gaps.
 void add_gaps(std::vector<std::string>& all, Generation generation,
-              const std::vector<Incarnation>& voters, bool has_begun, const Answers& answers) {
+              const std::vector<Incarnation>& voters, size_t doubtful, const Answers& answers) {
   std::vector<std::string> gaps;
+  size_t vacant = 0;
   for (size_t place = 0; place < voters.size(); ++place) {
-    if (voters[place] == Incarnation::kNone && !has_begun) continue;
+    if (voters[place] == Incarnation::kNone && ++vacant > doubtful) continue;
     const std::string gap = gap_at(place, voters[place], generation, answers);
     if (gap.empty()) continue;
     gaps.push_back(
@@ -111,10 +132,15 @@ bool lies_along(const LogSummary& other, const LogSummary& log) {
   return !longer.history.excludes(shorter.history.index, shorter.history.chain);
 }
 
+bool is_too_vacant(const LogSummary& best) {
+  return best.members.size() - doubtful_vacancies(best) < enough_fences(best.members.size());
+}
+
 std::vector<std::string> find_gaps(const Answers& answers, const LogSummary& best,
                                    const Charters& charters) {
   std::vector<std::string> gaps;
-  add_gaps(gaps, best.generation(), voters_of(best.members.members), best.has_entries(), answers);
+  add_gaps(gaps, best.generation(), voters_of(best.members.members), doubtful_vacancies(best),
+           answers);
   for (const auto& [generation, charter] : charters) {
     // One that has run before the best log's began, unknown to its operator, is missing too.
     const bool is_past = generation < best.generation() &&
@@ -125,7 +151,7 @@ std::vector<std::string> find_gaps(const Answers& answers, const LogSummary& bes
           "generation {} may have run, and the best log does not continue it", number(generation)));
     } else {
       TESSERA_MARK("earlier charter counted");
-      add_gaps(gaps, generation, voters_of(charter.seats), /*has_begun=*/false, answers);
+      add_gaps(gaps, generation, voters_of(charter.seats), /*doubtful=*/0, answers);
     }
   }
   return gaps;

@@ -26,6 +26,9 @@ bool is_rival(const Holding& other, const Holding& chosen);
 // Whether `other` goes on from the end of `log`, or stops short of it, as far as can be told.
 bool lies_along(const LogSummary& other, const LogSummary& log);
 
+// Whether even fences on all of that log's voters would be too few.
+bool is_too_vacant(const LogSummary& best);
+
 // Why fences on all of these do not show that `best` has all that was ever confirmed, and that no
 // earlier generation can confirm more: a sentence for each place that is missing. Empty if they do.
 // `charters` are all the others that are known.

@@ -23,9 +23,12 @@ Generation generation_just_after(Generation highest, uint64_t random) {
   return Generation{number(highest) + 1 + (random >> 38)};
 }
 
+// A second call undoes the first, but for the top bit, which no call reads. So a founder also shows
+// which directory it was, and count.cpp relies on that.
 Incarnation founder_for(Generation generation, std::string_view name, Incarnation present) {
+  const uint64_t mask = digest_of(encode(generation, name)).words[0];
   // The top bit keeps it apart from kNone and kFounder.
-  return Incarnation{digest_of(encode(generation, name, present)).words[0] | uint64_t{1} << 63};
+  return Incarnation{(static_cast<uint64_t>(present) ^ mask) | uint64_t{1} << 63};
 }
 
 }  // namespace tessera::recovery

@@ -137,9 +137,14 @@ class Recoverer {
       for (const std::string& name : names_) {
         if (!answers_.contains(name) && asks[name]++ < kAsksOfASilentName) calls.push_back({name});
       }
-      if (calls.empty()) return;
+      if (calls.empty()) break;
       answers_.merge(ask(calls));
     }
+    if (answers_.size() == names_.size()) return;
+    // The silent have cost seconds, in which an earlier command's generation may have begun.
+    Calls again;
+    for (const auto& [name, holder] : answers_) again.push_back({name});
+    for (auto& [name, holder] : ask(again)) answers_[name] = std::move(holder);
   }
 
   [[nodiscard]] const Holding* at_seat(size_t place) const {
@@ -303,14 +308,23 @@ class Recoverer {
     }
     if (verdict.gaps.empty() || plan_.accept_loss) return;
     std::optional<UnixMs> kept;
-    if (!verdict.logs.empty()) kept = answers_.at(verdict.logs.front()).log.last_time;
+    std::string_view advice =
+        "Start those machines, with `tessera serve` or `tessera recover --lend`. If they are gone "
+        "for good";
+    if (!verdict.logs.empty()) {
+      const LogSummary& best = answers_.at(verdict.logs.front()).log;
+      kept = best.last_time;
+      if (is_too_vacant(best)) {
+        advice =
+            "Only the group's leader can fill a vacant place. If it can still elect one, start "
+            "`tessera serve` at those places, and wait until they are ready. If it cannot";
+      }
+    }
     throw std::runtime_error(fmt::format(
         "it cannot rule out a loss. {}. Machines that are not fenced may go on selling. To rule "
-        "that out, {} of the {} places must be fenced:\n  {}\nStart those machines, with "
-        "`tessera serve` "
-        "or `tessera recover --lend`. If they are gone for good, add --accept-loss{}. {}",
+        "that out, {} of the {} places must be fenced:\n  {}\n{}, add --accept-loss{}. {}",
         describe_loss(plan_, kept), enough_fences(plan_.names.size()), plan_.names.size(),
-        fmt::join(verdict.gaps, "\n  "),
+        fmt::join(verdict.gaps, "\n  "), advice,
         lacks_group_count(verdict)
             ? ", and --group-count with the number of groups that the cluster has ever had"
             : "",
