@@ -159,6 +159,13 @@ TEST_F(Recover, ThreeLostDisksNeedTheFlag) {
   site.expect_sales(old, expect_recovery({old, old, {}, true}, false));
 }
 
+TEST_F(Recover, MachinesThatRunOnEmptyDisksAreNotCalledSilent) {
+  wipe_and_start({0, 2, 4});
+  const std::string refusal = site.recover({old, old}).refusal;
+  EXPECT_THAT(refusal, HasSubstr("2 answers, but without its voter's files"));
+  EXPECT_THAT(refusal, HasSubstr("or their files are gone for good, add --accept-loss"));
+}
+
 TEST_F(Recover, ALossThatShowsOnlyAfterTheFencesIsToldAndGetsItsOwnCharter) {
   site.start(next);
   const Recovering& command = until_it_says({old, next, {}, true}, "Fencing");

@@ -51,6 +51,10 @@ std::string gap_at(ReplicaId place, Incarnation voter, Generation generation,
   if (voter == Incarnation::kNone) return "it is vacant, and no machine can count for it";
   std::string gap = "its voter does not answer";
   for (const auto& [name, holder] : answers) {
+    if (holder.place != place) continue;
+    gap = fmt::format("{} answers, but without its voter's files, as after a lost disk", name);
+  }
+  for (const auto& [name, holder] : answers) {
     if (holder.place != place || !stands_for(voter, generation, name, holder)) continue;
     const std::string doubt = doubt_about(holder, answers);
     if (doubt.empty()) return {};

@@ -309,8 +309,8 @@ class Recoverer {
     if (verdict.gaps.empty() || plan_.accept_loss) return;
     std::optional<UnixMs> kept;
     std::string_view advice =
-        "Start those machines, with `tessera serve` or `tessera recover --lend`. If they are gone "
-        "for good";
+        "Start those machines, with `tessera serve` or `tessera recover --lend`. If they or their "
+        "files are gone for good";
     if (!verdict.logs.empty()) {
       const LogSummary& best = answers_.at(verdict.logs.front()).log;
       kept = best.last_time;
