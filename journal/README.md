@@ -179,6 +179,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Where does it go after the merge of fc98a52f? | [time-after-the-merge](time-after-the-merge.md) |
 | Where does it go after the two rules of pace, also under faults? | [time-after-the-two-rules](time-after-the-two-rules.md) |
 | Where does it go after the reader and the shorter gaps? | [time-after-the-reader](time-after-the-reader.md) |
+| Where does it go in release 0.5.0, beside 0.4.0 and the limit? | [time-of-0.5.0](time-of-0.5.0.md) |
 | What limits one machine? | [one-machine](one-machine.md) |
 | What does an hour under faults show? | [an-hour](an-hour.md) |
 | Where does a replica's processor time go? | [processor-time](processor-time.md) |
