@@ -2,7 +2,9 @@
 
 **The aim.** One group sells for an hour with random keys, a fault every minute and every answer checked. Memory levels off, and the last ten minutes' p99 is within a fifth of the first ten's.
 
-Both runs were `scripts/bench-hour --rate 60000`, with five replicas and the benchmark on six cores of a 32-core virtual machine. **Compilers and tests shared those cores and the disk**, at a load of 24 to 128.
+**It was met at 150,000 a second on separate machines,** as [the last section](#the-hour) says, with its limits. The runs before it follow in order.
+
+The first two runs were `scripts/bench-hour --rate 60000`, with five replicas and the benchmark on six cores of a 32-core virtual machine. **Compilers and tests shared those cores and the disk**, at a load of 24 to 128.
 The generator fell behind, so the waits are void as a measure of speed. The rate is what those cores and 30 GB of disk allowed, and not the highest.
 
 ## The first run: restarts kept the dead bytes
@@ -142,6 +144,102 @@ A short trial comes first, and lowers the rate to 150,000 if a restart takes ove
 ### The trial, and what it changed
 
 Other runs had just found larger virtual machines more disturbed, so the replicas got 6 cores and the three load machines 7.
-In 170 s at 200,000 a second, four replicas were killed at once. Three were ready 1.4 to 1.6 s after their start, where the first attempt's took 5 to 38 s. The fourth took 13.7 s, on a host that withheld half of its processor time.
+In 170 s at 200,000 a second, four replicas were killed at once. Three were ready 1.4 to 1.6 s after their start, where the first attempt's took 5 to 38 s, at a higher rate and with a larger state. The fourth took 13.7 s, on a host that withheld half of its processor time.
 The hosts withheld 1 to 56% of a machine's time, and 8.4% of the calls were shed, also between the faults. Replacing the three worst machines only moved the disturbance to another.
 **So the hour runs at 150,000 a second,** although no restart took 20 s. The bounds stay. The build is bf487e24.
+
+## The hour
+
+**The check passed:** 540 million answers, 26 million orders read back, 2,490 events and five replicas compared. It took 91 s, and 4.9 GiB on the fullest load machine. The machines' clocks were known to 25 ms, so it misses smaller faults of real-time order.
+All 60 faults struck, no replica exited by itself, and the generator kept up. One wipe of the twelve became a kill, because another replica was catching up for half a second just then. The last wiped replica was always back in time.
+
+| Minutes | 1-10 | 11-20 | 21-30 | 31-40 | 41-50 | 51-60 |
+|---|---|---|---|---|---|---|
+| Thousands of answers a second, of 150 | 148.1 | 146.7 | 148.9 | 149.7 | 149.9 | 149.8 |
+| Calls shed or unanswered, % | 1.3 | 2.2 | 0.7 | 0.2 | 0.1 | 0.1 |
+| The median second's p50 (ms) | 27 | 35 | 19 | 13 | 11 | 12 |
+| The median second's p99 (ms) | 74 | 102 | 55 | 33 | 24 | 30 |
+| The most memory of any replica (MiB) | 4,632 | 4,654 | 4,732 | 4,526 | 4,370 | 4,570 |
+| That of replica 4, which never restarted | 3,958 | 4,194 | 4,226 | 4,226 | 4,226 | 4,226 |
+| The fullest disk (GiB of 24) | 5.7 | 5.7 | 5.5 | 6.1 | 5.8 | 5.7 |
+| The most events at once, for 120 on sale | 133 | 138 | 132 | 129 | 130 | 130 |
+| The replicas' processor time that the hosts withheld, % | 21 | 23 | 18 | 11 | 4 | 7 |
+
+- **Memory** peaked at 4.6 GiB, against the bound of 7. Replica 4's peak did not move after minute 30.
+- **The p99** of the last ten minutes was 0.40 times that of the first ten, against at most 1.2. But it fell because the hosts grew quieter, and that could hide a rise. Minutes with like disturbance show none: 26 to 43 ms in minutes 36 to 39, and 23 to 44 in the last ten.
+- Over all calls the p50 was 16 ms and the p99 4.3 s. Of 540 million, 0.76% were shed or unanswered, and 66% of those in the twelve minutes in which four replicas were killed. The longest silence was 3.8 s, where such a kill lasts 2.
+- **A killed replica was ready** after 2.8 s in the median of 84 starts, and from 1.4 to 19 s. A wiped one took 26 s in the median of 11, and from 15 to 57 s.
+
+### What it does not show
+
+- The mends were not the only change since the attempt that failed. The rate was a quarter lower, and each replica had one more core.
+- 150,000 is not the highest rate that fits the disk, since archiving keeps the state the same size at any rate. The disturbed hosts set it. The 40 million buyers are those that requests are drawn from.
+- No replica was ever hollow, so the log's new stop was not reached. Only the simulator tests it.
+- Three restarts took 15 to 19 s, and one rebuild 57 s. We did not trace them, nor the earlier attempt's rise from minute 18, which did not come again.
+
+### By minute
+
+A shed or unanswered call counts as infinitely late. Memory and disk are the most of any replica.
+
+| Minute | Fault | Ready after, s | Calls failed, % | The median second's p99, ms | The minute's p99, ms | Memory, GiB | Disk, GiB | Withheld, % |
+|---|---|---|---|---|---|---|---|---|
+| 1 | Leader killed | 2.8 | 0.2 | 76 | 147 | 3.4 | 1.8 | 25 |
+| 2 | Wipe | 26.3 | 0.0 | 58 | 82 | 3.9 | 2.6 | 23 |
+| 3 | Leader paused | | 0.0 | 86 | 246 | 4.5 | 3.3 | 20 |
+| 4 | Four killed | 1.8, 2.0, 4.3, 6.0 | 6.8 | 63 | ∞ | 4.5 | 4.4 | 19 |
+| 5 | Two killed | 5.5, 5.7 | 0.5 | 59 | 98 | 4.0 | 5.4 | 17 |
+| 6 | Leader killed | 4.0 | 0.2 | 63 | 86 | 4.2 | 5.7 | 16 |
+| 7 | Kill, for a wipe | 4.4 | 0.1 | 53 | 98 | 4.3 | 5.4 | 16 |
+| 8 | Leader paused | | 1.8 | 74 | ∞ | 4.4 | 5.6 | 22 |
+| 9 | Four killed | 1.8, 2.0, 2.2, 8.9 | 3.1 | 111 | ∞ | 4.4 | 5.2 | 26 |
+| 10 | Two killed | 2.4, 7.0 | 0.3 | 86 | 197 | 4.2 | 5.1 | 24 |
+| 11 | Leader killed | 4.3 | 0.3 | 74 | 119 | 4.2 | 5.4 | 21 |
+| 12 | Wipe | 34.3 | 0.8 | 106 | 180 | 4.4 | 5.6 | 22 |
+| 13 | Leader paused | | 0.0 | 74 | 295 | 4.5 | 5.7 | 24 |
+| 14 | Four killed | 2.2, 2.4, 3.5, 7.4 | 7.0 | 180 | ∞ | 4.5 | 4.6 | 23 |
+| 15 | Two killed | 4.3, 6.4 | 6.1 | 113 | ∞ | 4.2 | 5.5 | 25 |
+| 16 | Leader killed | 4.9 | 1.0 | 102 | ∞ | 4.2 | 5.6 | 29 |
+| 17 | Wipe | 29.9 | 1.5 | 133 | ∞ | 4.4 | 5.5 | 24 |
+| 18 | Leader paused | | 0.3 | 100 | 410 | 4.5 | 5.6 | 25 |
+| 19 | Four killed | 1.8, 1.8, 2.9, 6.8 | 4.6 | 127 | ∞ | 4.5 | 5.6 | 19 |
+| 20 | Two killed | 4.0, 19.1 | 0.0 | 74 | 90 | 4.1 | 5.7 | 19 |
+| 21 | Leader killed | 6.3 | 0.0 | 49 | 63 | 4.2 | 5.0 | 18 |
+| 22 | Wipe | 29.6 | 0.0 | 46 | 70 | 4.3 | 4.7 | 15 |
+| 23 | Leader paused | | 0.0 | 59 | 98 | 4.3 | 4.2 | 17 |
+| 24 | Four killed | 2.2, 2.2, 3.1, 3.1 | 2.8 | 62 | ∞ | 4.4 | 5.3 | 18 |
+| 25 | Two killed | 3.4, 3.7 | 1.3 | 80 | ∞ | 4.5 | 5.5 | 19 |
+| 26 | Leader killed | 2.8 | 0.0 | 68 | 86 | 4.5 | 4.8 | 20 |
+| 27 | Wipe | 22.2 | 0.4 | 98 | 147 | 4.6 | 5.2 | 20 |
+| 28 | Leader paused | | 0.0 | 50 | 115 | 4.6 | 5.4 | 14 |
+| 29 | Four killed | 2.2, 2.6, 2.7, 3.9 | 2.1 | 39 | ∞ | 4.6 | 4.6 | 14 |
+| 30 | Two killed | 3.6, 5.1 | 0.6 | 47 | 131 | 4.2 | 5.0 | 21 |
+| 31 | Leader paused | | 0.0 | 41 | 279 | 4.3 | 5.2 | 18 |
+| 32 | Wipe | 20.2 | 0.0 | 39 | 45 | 4.4 | 4.5 | 16 |
+| 33 | Leader paused | | 0.0 | 39 | 262 | 4.4 | 5.1 | 18 |
+| 34 | Four killed | 1.8, 1.9, 2.4, 2.8 | 0.9 | 32 | 4,981 | 4.4 | 5.2 | 14 |
+| 35 | Two killed | 2.6, 15.5 | 0.0 | 32 | 43 | 4.1 | 5.1 | 13 |
+| 36 | Leader killed | 2.8 | 0.0 | 26 | 29 | 4.1 | 5.3 | 7 |
+| 37 | Wipe | 32.5 | 0.0 | 36 | 74 | 4.4 | 6.1 | 8 |
+| 38 | Leader paused | | 0.0 | 29 | 426 | 4.4 | 4.4 | 7 |
+| 39 | Four killed | 1.8, 1.8, 1.8, 2.2 | 1.1 | 43 | ∞ | 4.4 | 4.8 | 5 |
+| 40 | Two killed | 4.4, 4.6 | 0.0 | 29 | 32 | 4.1 | 5.0 | 3 |
+| 41 | Leader killed | 2.6 | 0.0 | 35 | 51 | 4.1 | 4.9 | 4 |
+| 42 | Wipe | 15.3 | 0.0 | 26 | 37 | 4.2 | 5.0 | 5 |
+| 43 | Leader paused | | 0.0 | 22 | 43 | 4.2 | 5.2 | 6 |
+| 44 | Four killed | 1.4, 2.2, 2.4, 3.0 | 0.1 | 26 | 3,932 | 4.2 | 5.8 | 4 |
+| 45 | Two killed | 2.2, 4.3 | 0.0 | 19 | 31 | 4.1 | 5.5 | 3 |
+| 46 | Leader killed | 6.5 | 0.0 | 25 | 29 | 4.2 | 4.8 | 3 |
+| 47 | Wipe | 18.6 | 0.0 | 23 | 28 | 4.2 | 4.4 | 3 |
+| 48 | Leader paused | | 0.0 | 19 | 29 | 4.2 | 5.3 | 3 |
+| 49 | Four killed | 2.0, 2.0, 2.4, 2.4 | 0.7 | 26 | 4,719 | 4.3 | 5.0 | 3 |
+| 50 | Two killed | 3.0, 6.8 | 0.0 | 26 | 33 | 4.2 | 4.2 | 3 |
+| 51 | Leader killed | 2.0 | 0.0 | 24 | 39 | 4.3 | 5.7 | 4 |
+| 52 | Wipe | 18.0 | 0.0 | 30 | 43 | 4.3 | 5.2 | 5 |
+| 53 | Leader paused | | 0.0 | 39 | 63 | 4.3 | 5.5 | 11 |
+| 54 | Four killed | 2.0, 2.2, 2.9, 16.4 | 1.1 | 44 | ∞ | 4.3 | 4.9 | 10 |
+| 55 | Two killed | 2.8, 7.8 | 0.0 | 31 | 41 | 4.1 | 5.0 | 9 |
+| 56 | Leader killed | 4.1 | 0.0 | 30 | 43 | 4.2 | 5.3 | 6 |
+| 57 | Wipe | 57.3 | 0.0 | 26 | 39 | 4.4 | 5.2 | 3 |
+| 58 | Leader paused | | 0.0 | 27 | 45 | 4.5 | 5.1 | 7 |
+| 59 | Four killed | 2.0, 2.0, 2.0, 4.9 | 0.1 | 23 | 3,932 | 4.5 | 4.8 | 4 |
+| 60 | Two killed | 3.2, 3.5 | 0.0 | 24 | 37 | 4.2 | 5.1 | 6 |
