@@ -70,7 +70,9 @@ A star marks a void run. The steal differs too much within the pairs to show a g
 | A rush of 100,000 over HTTP/2, its third second | 9 {2.9}, 22, 45 | 14 {3.0}, 25, 33 | |
 | Purchases' p99. No call timed out | Shed, 16, 14 | 2,621, **205**, 15 | 50 |
 
-A rush lasts 4 s, between lulls at a fifth of its rate. Over HTTP/2 the second after next was calm in both quiet runs. Over HTTP/1.1 its p99 was still over 1 s.
+A third machine ran only 0.5.0, once each, after a throw-away run of the first case (957 thousand). A group answered 985 thousand of 1,300,000 {0.5}. Ten gateways shed 0.06% of 400,000, at a p50 of 10.7 and a p99 of 30.
+
+A rush lasts 4 s, between lulls at a fifth of its rate. Over HTTP/2 all was calm 1 s later in both quiet runs. Over HTTP/1.1 the p99 was then still over 1 s.
 
 ## Faults
 
