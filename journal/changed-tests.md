@@ -554,3 +554,6 @@ The same reader mended these, and nobody else has read the changes. Faults, limi
 | `a_group_does_not_settle...` failed 4 times in 121 on crowded cores: the last replica to start exited with 1. `Machine.copy` rewrote the cluster file in place. With that write held open for 50 ms, the same replica found the file empty and exited so | The file is replaced in one step. It then passed 66 times of 66 |
 | A group that group 0 has yet to accept is no witness, and the scenarios did not wait for that. One run found group 1 still waiting, though none failed | They wait for it |
 | A repeated `recover` that meets an election would ask for `--group-count`. That is from reading | It passes the true count |
+
+The checker took a read's answer as proof that its event was in format 6. Seeds 5041 and 18536 of 20,000 then failed, since a read goes by its replica's format, which can be ahead of the state that it reads.
+Now only a write is proof, and both seeds are pinned. That change had no second reader. The three mends to `going_back_events_test` and `machines.py` had one, as did the count of fences for vacancies.

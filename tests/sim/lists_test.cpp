@@ -17,7 +17,7 @@ TEST(ListSeeds, PassAmidMovesBackupsAndTheSwitch) {
 }
 
 TEST(ListSeeds, ThoseThatOnceFailedPass) {
-  for (const uint64_t seed : {7468, 16715})
+  for (const uint64_t seed : {5041, 7468, 16715, 18536})
     EXPECT_EQ(run_list_seed(seed).violation, std::nullopt) << seed;
 }
 

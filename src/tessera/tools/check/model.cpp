@@ -51,8 +51,11 @@ api::Result Model::apply(const Recorded& call) {
   Sale& sale = *found->second;
 
   api::Result result = sale.apply(*command, circumstances_of(call, sale));
-  has_shown_format_6_ |= std::holds_alternative<api::SoldOut>(result) ||
-                         (needs_format_6(*command) && status_of(result) == Status::kOk);
+  // A read goes by its replica's format, which can be ahead of the state that it reads.
+  if (call.write) {
+    has_shown_format_6_ |= std::holds_alternative<api::SoldOut>(result) ||
+                           (needs_format_6(*command) && status_of(result) == Status::kOk);
+  }
   if (sale.has_list()) with_lists_.emplace(event, &sale);
   if (archiving != nullptr && status_of(result) == Status::kOk) archive(event);
   return result;
