@@ -69,3 +69,10 @@ A charter that reached one machine and was then passed over is higher than the n
   The settler now gives such a group a forwarding record first. If the event has been created there meanwhile, that step is refused, and the next round keeps the new one.
 - **90.** Every settler reads the digests, and lists again an event that stands still in its own group or is revived.
 - **85, 76, 86 and 12** have other causes, and stay.
+
+## Twenty thousand seeds
+
+On 25f2cc7c all 20,000 seeds of `--recoveries` pass, and 19,998 of `--losses`. The other two are known issue 112. They were read only from their traces, and are not mended.
+
+- **19310.** Group 0 archives an event, loses that, and moves the revived event to group 2. It is then recovered from a log that has the archiving, and tells callers that the event is archived.
+- **4011.** A series is archived in a group that then retires. Three other groups have losses, and the series arrives again from an older copy and answers. Whether it could then sell a seat twice was not examined.

@@ -658,6 +658,12 @@ TEST(LossSeeds, GroupsOfOnePass) {
     EXPECT_EQ(run_loss_seed(seed, 0, /*replicas=*/1).violation, std::nullopt) << seed;
 }
 
+// Both should pass. In each, an event is archived, and several losses follow.
+TEST(LossSeeds, KnownIssue112AnArchivedEventSellsAgainOrIsHiddenAfterSeveralLosses) {
+  for (const uint64_t seed : {4011, 19310})
+    EXPECT_TRUE(run_loss_seed(seed).violation.value_or("").starts_with("no seller")) << seed;
+}
+
 // The bug, and the check that must notice it. Without rulings, any of several does first.
 class PlantedSettlementBug : public testing::TestWithParam<std::pair<const char*, const char*>> {};
 
