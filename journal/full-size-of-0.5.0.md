@@ -60,3 +60,74 @@ The model got spells of 0.45 to 0.85 of the capacity, and the fall in an overloa
 | With a quarter more than the record, as a group with room gets | -0.3, 128 | -0.2, 150 | +1.0, 167 | +2.6, 120 |
 
 The last failed the test of capacities that swing by a fifth. The model shows only a third of the real loss, so it lacks something.
+
+## The last set, with 25f2cc7c
+
+That build has the mend. The replicas had 5 cores and the clients 3, and nobody chose them. The probe had a p50 of 4.7 and a p99 of 22 before the runs, and 4.4 and 13 after the long one. So the set was too poor for the goal of 20 ms, which asks for 7.
+
+| Offered | Thousands answered, in runs of 10 to 15 s | p50 | p99 |
+|---|---|---|---|
+| 1,000,000 | All; all; 999.0 | 12 | 36; 29; 214 |
+| The same with five copies | 999.6 | 14 | 40 |
+| The same with `spread = "leader"` | 811 | 431 | Shed |
+| 1,400,000 | All; 1,388; all | 14 to 15 | 132; 360; 35 |
+| 2,000,000 | 1,862; 1,770; 1,794 (void) | 37 to 75 | Shed |
+| 0.4.0, in turn with those | 1,969; 1,970; 1,990 (void) | 22 to 27 | Shed, or 335 |
+| 2,000,000 with the balancer off | 1,885; 1,939 | 17 to 19 | Shed |
+| The same with gaps twice as long | 1,915; 1,931 | | Shed |
+| 0.4.0, in turn with those | 1,985; 1,979 | | |
+
+**So the mend did not end the regression.** This release answers 8% less than 0.4.0 here, and 3% less with the balancer off. Groups were still offered from 266,000 to 539,000 in one run.
+A guess is that each run begins after a lull, so that no group has a record yet, and that groups which have never shed are still trusted with a quarter more than they carry.
+The other 3% are in one weak group, where replicas ask for about three times the repairs that 0.4.0's do. That is untraced, and no rule of the first table explained it.
+
+### Ten minutes at 2,000,000
+
+With `replace_at_sold = 0.5`, **1,885,000 a second were answered, and 5.7% were shed.** The run was valid, and its check took 25 s for 1,132 million answers and 46 million orders.
+Each minute had 1,813,000 to 1,938,000, and the groups 348,000 to 401,000. Only 12 seconds shed nothing. There were 268 moves and 142 changes of leader, with no fault. The longest silence was 203 ms, and no replica took over 3.7 GiB.
+
+| Where a call waits | Generator | Body | Trips | Entry | Append | Log | Mark | Commit | Apply | Keeper | Resend |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| The typical one: 23 | 0.4 | 4.0 | 5.0 | 4.0 | 0.5 | 1.5 | 0.4 | 2.3 | 2.6 | 1.9 | 0.5 |
+| The slowest 1% of those answered: 385 | 2 | 67 | 36 | **107** | 28 | 3 | 0 | 17 | 8 | **115** | 2 |
+
+| A replica's machine, of 5 cores | Median | 90% | Worst |
+|---|---|---|---|
+| The replica | 1.27 | 1.40 | 1.43 |
+| All that ran, with the network's tunnel | 2.88 | 3.14 | 3.16 |
+| Waiting for the host | 0.16 | 0.74 | 1.76 |
+| Share of the time that its disk was busy | 48% | 55% | 58% |
+
+The least possible wait is the probe's 4.5 ms and one more round trip of 2. The replica is not what fills a machine: the tunnel takes more, and no machine took in over 380 MB/s for long. The last are last because their hosts hold them up.
+
+### A zone loses power
+
+Each group had two, two and one replicas in three zones, and 1,000,000 a second were offered. The disks that can lose power are slower than the others, so a few calls were shed even before the fault.
+The first zone was cut off and lost its power in second 13, with four of the five leaders. Its replicas started again in second 34, and were ready 4 to 17 s later. The longest silence was 289 ms.
+**No answer was wrong, but 14% of the run's calls were shed, and 50,000 timed out.** Each cell has the thousands answered in a second, and the p99 of those that were answered.
+
+| From second | | | | | | | | | | |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0 | 942, 328 | 1016, 111 | 950, 311 | 1052, 172 | 992, 127 | 956, 410 | 1016, 98 | 999, 74 | 982, 127 | 997, 147 |
+| 10 | 1002, 74 | 1003, 53 | 998, 59 | 639, 2228 | 476, 3932 | 530, 721 | 732, 279 | 833, 1311 | 854, 1016 | 885, 1180 |
+| 20 | 800, 623 | 877, 557 | 782, 557 | 806, 885 | 779, 754 | 512, 918 | 813, 655 | 732, 492 | 623, 786 | 660, 590 |
+| 30 | 717, 311 | 573, 721 | 592, 754 | 559, 279 | 607, 508 | 434, 754 | 582, 950 | 606, 688 | 790, 442 | 797, 721 |
+| 40 | 875, 360 | 840, 983 | 876, 2490 | 861, 4719 | 960, 4719 | 883, 4063 | 857, 3801 | 925, 3146 | 914, 2097 | 1088, 1376 |
+| 50 | 1212, 623 | 999, 262 | 1009, 188 | 954, 139 | 1003, 70 | 999, 74 | 992, 106 | 999, 53 | 1003, 74 | 1001, 70 |
+| 60 | 997, 102 | 1000, 59 | 1004, 90 | 1002, 61 | 993, 61 |  |  |  |  |  |
+
+An earlier run, with 66795804 on set E, answered 777,000 and was void. One group was silent for 4 s, because one of its three survivors was already catching up on a starved host, and needed a snapshot.
+
+### Twenty groups
+
+75 more replicas and 50 more clients joined, with four copies of the shows. Each run lasted 12 s, and they ran in this order on one cluster.
+
+| Offered | Answered | p50 | p99 | Moves |
+|---|---|---|---|---|
+| 4,000,000. Void, since one client's machine fell 4 s behind | 3,967,000 | 18 | 3,711. Of purchases, 79 | 5 |
+| 5,600,000. Void | 4,561,000 | 99 | Shed | 77 |
+| 4,000,000 | 3,827,000 | 23 | Shed | 234 |
+
+**The target of 3.8 times five groups' rate, with nothing shed, is missed.** No run shed nothing, and the most answered is 2.4 times what five answered.
+Each client's load is spread over four times as many groups, so a replica got 17,000 datagrams a second for 200,000 requests, where five groups' got 15,000 for 380,000. The last run also began with the capacities that the overload had left.
+The probe got no answer at this size. That was not traced, so there is no figure for it.
