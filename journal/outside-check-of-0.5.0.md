@@ -55,3 +55,7 @@ Nothing else was found, in runs on a4a1cefc to ad01b730.
 ## False alarms
 
 The tester's load sent counted keys to a gateway of 0.4.0, which the changelog forbids, and a hold ran twice. Its checker also expected a hold's ID in the answer to leaving a list.
+
+## After the last fix
+
+The whole check ran again on 9d7db52d, the release's last change to the product. It checked 804,243 answers in 32 scenarios, and found nothing. The second `recover` that came too soon now passes.
